@@ -2,6 +2,7 @@ package dev.ebb.admin;
 
 import dev.ebb.admin.http.Json;
 import dev.ebb.api.codec.Codecs;
+import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.io.Protocol;
 import dev.ebb.coordinator.OperatorRequest;
 import java.net.HttpURLConnection;
@@ -23,6 +24,10 @@ public sealed interface AdminMessage {
   record EstimateCapacity(double rate) implements AdminMessage {}
 
   record Submit(OperatorRequest request) implements AdminMessage {}
+
+  record ListCoordinators() implements AdminMessage {}
+
+  record ChangeCoordinator(NodeId node, boolean isRemoved) implements AdminMessage {}
 
   /** What a coordinator that does not lead is waiting for. It then closes the connection. */
   record Waiting(List<String> reasons) implements AdminMessage {}

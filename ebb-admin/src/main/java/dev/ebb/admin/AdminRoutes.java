@@ -59,6 +59,12 @@ final class AdminRoutes {
             "/deployment/with-key-change",
             Right.ADMINISTER,
             request -> proposeDeployment(request, /* mayChangeKeys= */ true)),
+        new Route(
+            "GET",
+            "/coordinators",
+            List.of(Right.MONITOR, Right.ADMINISTER),
+            _ -> relay(new AdminMessage.ListCoordinators())),
+        createPostRoute("/coordinators", RequestParser::parseCoordinatorChange),
         createOperatorRoute("/drain", RequestParser::parseDrain),
         createOperatorRoute("/resume", RequestParser::parseResume),
         createOperatorRoute("/skip", RequestParser::parseSkip),
@@ -66,11 +72,12 @@ final class AdminRoutes {
   }
 
   private Route createOperatorRoute(String path, Function<JsonNode, OperatorRequest> parser) {
+    return createPostRoute(path, parser.andThen(AdminMessage.Submit::new));
+  }
+
+  private Route createPostRoute(String path, Function<JsonNode, AdminMessage> parser) {
     return new Route(
-        "POST",
-        path,
-        Right.ADMINISTER,
-        request -> relay(new AdminMessage.Submit(parseRequest(request, parser))));
+        "POST", path, Right.ADMINISTER, request -> relay(parseRequest(request, parser)));
   }
 
   private Response readHistory(Request request) {
@@ -112,8 +119,8 @@ final class AdminRoutes {
     return Long.parseLong(text);
   }
 
-  private static OperatorRequest parseRequest(
-      Request request, Function<JsonNode, OperatorRequest> parser) throws IOException {
+  private static AdminMessage parseRequest(Request request, Function<JsonNode, AdminMessage> parser)
+      throws IOException {
     // A web page of another origin cannot make a browser send this content type.
     byte[] body = request.readBody(Json.CONTENT_TYPE, MAX_BODY_BYTES);
     try {

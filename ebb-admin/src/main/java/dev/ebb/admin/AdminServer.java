@@ -8,6 +8,7 @@ import dev.ebb.admin.http.Route;
 import dev.ebb.admin.http.Router;
 import dev.ebb.admin.topics.TopicRoutes;
 import dev.ebb.cluster.Address;
+import dev.ebb.cluster.control.CoordinatorList;
 import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.Network;
@@ -16,7 +17,6 @@ import dev.ebb.coordinator.ClusterStatus;
 import dev.ebb.gateway.rpc.TopicClient;
 import java.net.HttpURLConnection;
 import java.net.URI;
-import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -35,10 +35,10 @@ public final class AdminServer implements AutoCloseable {
       Address address,
       EventLoop loop,
       Network network,
-      Collection<Address> coordinators,
+      CoordinatorList coordinators,
       AccessPolicy policy) {
     router = new Router(policy);
-    leader = request -> LeaderRelay.send(loop, network, coordinators, request);
+    leader = request -> LeaderRelay.send(loop, network, coordinators.listContacts(), request);
     addRoutes(new AdminRoutes(leader.andThen(CompletableFuture::join)).createRoutes());
     var topicClient = new TopicClient(loop, network, coordinators);
     addRoutes(TopicRoutes.createRoutes(topicClient));

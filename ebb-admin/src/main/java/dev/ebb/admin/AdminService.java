@@ -1,6 +1,7 @@
 package dev.ebb.admin;
 
 import dev.ebb.admin.AdminMessage.Reply;
+import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.Connection;
 import dev.ebb.cluster.io.EventLoop;
@@ -9,8 +10,10 @@ import dev.ebb.cluster.metadata.Deployment;
 import dev.ebb.coordinator.Coordinator;
 import dev.ebb.coordinator.NotLeaderException;
 import dev.ebb.coordinator.OperatorRequest;
+import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 
 /** A coordinator's side of the admin API. It serves requests only while it is the leader. */
 public final class AdminService {
@@ -36,6 +39,14 @@ public final class AdminService {
       case AdminMessage.GetDeployment _ -> sendDeployment(connection);
       case AdminMessage.EstimateCapacity query -> sendEstimate(connection, query.rate());
       case AdminMessage.Submit submit -> submitRequest(connection, submit.request());
+      case AdminMessage.ListCoordinators _ ->
+          sendResult(connection, coordinator.listCoordinators());
+      case AdminMessage.ChangeCoordinator(NodeId node, boolean isRemoved) ->
+          sendResult(
+              connection,
+              coordinator
+                  .changeCoordinator(node, isRemoved)
+                  .thenCompose(_ -> coordinator.listCoordinators()));
       case Reply _, AdminMessage.Waiting _ -> connection.close();
     }
   }
@@ -113,12 +124,27 @@ public final class AdminService {
     loop.whenComplete(
         coordinator.submit(request),
         _ -> sendStatus(connection),
-        failure -> {
-          if (failure instanceof IllegalArgumentException) {
-            String message = String.valueOf(failure.getMessage());
-            connection.send(Reply.createError(HttpURLConnection.HTTP_BAD_REQUEST, message));
-          }
+        failure -> sendFailure(connection, failure));
+  }
+
+  private void sendResult(Connection<AdminMessage> connection, CompletableFuture<?> result) {
+    loop.whenComplete(
+        result,
+        body -> {
+          connection.send(Reply.createSuccess(body));
           connection.close();
-        });
+        },
+        failure -> sendFailure(connection, failure));
+  }
+
+  /** A coordinator that does not lead sends nothing, and so leaves the reply to the leader. */
+  private static void sendFailure(Connection<AdminMessage> connection, Throwable failure) {
+    String message = String.valueOf(failure.getMessage());
+    if (failure instanceof IllegalArgumentException) {
+      connection.send(Reply.createError(HttpURLConnection.HTTP_BAD_REQUEST, message));
+    } else if (failure instanceof IOException) {
+      connection.send(Reply.createError(HttpURLConnection.HTTP_UNAVAILABLE, message));
+    }
+    connection.close();
   }
 }

@@ -31,6 +31,16 @@ final class RequestParser {
     return new OperatorRequest.Drain(new NodeId(node.intValue()), cancel.asBoolean(false));
   }
 
+  static AdminMessage parseCoordinatorChange(JsonNode body) {
+    boolean isRemoved = body.has("remove");
+    JsonNode node = body.path(isRemoved ? "remove" : "add");
+    if (body.size() != 1 || !node.isInt() || node.intValue() < 1) {
+      throw new IllegalArgumentException(
+          "the body must be {\"add\": ID} or {\"remove\": ID}, with ID >= 1");
+    }
+    return new AdminMessage.ChangeCoordinator(new NodeId(node.intValue()), isRemoved);
+  }
+
   static OperatorRequest parseResume(JsonNode body) {
     String task = getString(body, "task");
     String accepted = body.has("accept") ? getString(body, "accept") : "none";

@@ -2,6 +2,7 @@ package dev.ebb.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ebb.cluster.Address;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.Network;
@@ -19,6 +20,9 @@ import dev.ebb.simulation.Machine;
 import dev.ebb.simulation.Simulation;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -89,8 +93,8 @@ class AdminFuzzTest {
     }
 
     @Override
-    public int getMemberCount() {
-      return 1;
+    public SortedMap<NodeId, Address> getMembers() {
+      return new TreeMap<>(Map.of(new NodeId(1), new Address("coordinator", 1)));
     }
 
     @Override

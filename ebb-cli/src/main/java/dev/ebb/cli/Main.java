@@ -1,6 +1,7 @@
 package dev.ebb.cli;
 
 import dev.ebb.cli.admin.AcceptLossCommand;
+import dev.ebb.cli.admin.CoordinatorsCommand;
 import dev.ebb.cli.admin.DeployCommand;
 import dev.ebb.cli.admin.DrainCommand;
 import dev.ebb.cli.admin.HistoryCommand;
@@ -63,6 +64,7 @@ public final class Main {
           PlanCommand.class,
           ScaleCommand.class,
           DrainCommand.class,
+          CoordinatorsCommand.class,
           BackupCommand.class,
           RestoreCommand.class,
           CompletionCommand.class,

@@ -1,5 +1,7 @@
 package dev.ebb.coordinator;
 
+import dev.ebb.cluster.Address;
+import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.control.ControlMessage;
 import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.Connection;
@@ -8,9 +10,12 @@ import dev.ebb.cluster.io.Network;
 import dev.ebb.cluster.io.Receiver;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +29,8 @@ final class ControlServer implements Receiver<ControlMessage>, AutoCloseable {
   private final EventLoop loop;
   private final Consumer<ControlMessage.Subscribe> onSubscription;
   private final Map<Connection<ControlMessage>, Subscription> waiting = new LinkedHashMap<>();
+  private final Set<Connection<ControlMessage>> subscribers = new LinkedHashSet<>();
+  private final Supplier<Map<NodeId, Address>> coordinators;
   private final Cancellable listener;
   private final Cancellable timer;
   private @Nullable Sessions sessions;
@@ -32,7 +39,11 @@ final class ControlServer implements Receiver<ControlMessage>, AutoCloseable {
 
   /** Calls {@code onSubscription} before a subscription is served or held. */
   ControlServer(
-      EventLoop loop, Network network, Consumer<ControlMessage.Subscribe> onSubscription) {
+      EventLoop loop,
+      Network network,
+      Supplier<Map<NodeId, Address>> coordinators,
+      Consumer<ControlMessage.Subscribe> onSubscription) {
+    this.coordinators = coordinators;
     this.loop = loop;
     this.onSubscription = onSubscription;
     this.listener = network.listen(ControlMessage.PROTOCOL, loop, this);
@@ -41,6 +52,7 @@ final class ControlServer implements Receiver<ControlMessage>, AutoCloseable {
 
   /** Passes the waiting subscriptions and all later messages to {@code leaderSessions}. */
   void startServing(Sessions leaderSessions) {
+    announceCoordinators();
     sessions = leaderSessions;
     waiting.forEach(
         (connection, subscription) -> leaderSessions.onMessage(connection, subscription.message()));
@@ -51,6 +63,11 @@ final class ControlServer implements Receiver<ControlMessage>, AutoCloseable {
     return waiting.values().stream().map(Subscription::message).toList();
   }
 
+  void announceCoordinators() {
+    var message = new ControlMessage.Coordinators(coordinators.get());
+    subscribers.forEach(connection -> connection.send(message));
+  }
+
   void stopServing() {
     sessions = null;
   }
@@ -58,6 +75,8 @@ final class ControlServer implements Receiver<ControlMessage>, AutoCloseable {
   @Override
   public void onMessage(Connection<ControlMessage> connection, ControlMessage message) {
     if (message instanceof ControlMessage.Subscribe subscribe) {
+      subscribers.add(connection);
+      connection.send(new ControlMessage.Coordinators(coordinators.get()));
       onSubscription.accept(subscribe);
     }
     if (sessions != null) {
@@ -83,6 +102,7 @@ final class ControlServer implements Receiver<ControlMessage>, AutoCloseable {
   }
 
   private void expireSubscriptions() {
+    subscribers.removeIf(connection -> !connection.isOpen());
     for (var iterator = waiting.entrySet().iterator(); iterator.hasNext(); ) {
       var entry = iterator.next();
       if (entry.getValue().expiryNanos() - loop.getNanoTime() < 0) {

@@ -7,7 +7,6 @@ import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.metadata.ClusterSeed;
 import dev.ebb.cluster.metadata.Command;
 import dev.ebb.cluster.metadata.Deployment;
-import dev.ebb.cluster.metadata.Member;
 import dev.ebb.coordinator.consensus.Consensus;
 import dev.ebb.coordinator.consensus.Consensus.Leadership;
 import dev.ebb.coordinator.history.HistoryVerifier;
@@ -15,7 +14,6 @@ import dev.ebb.coordinator.state.ClusterState;
 import dev.ebb.coordinator.timeline.History;
 import dev.ebb.planner.CapacityEstimate;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -60,7 +58,8 @@ public final class Coordinator implements AutoCloseable {
     this.consensus = consensus;
     this.seed = seed;
     this.config = config;
-    this.server = new ControlServer(loop, environment.network(), this::onSubscription);
+    this.server =
+        new ControlServer(loop, environment.network(), consensus::getMembers, this::onSubscription);
     this.usage = new UsageMeter(loop);
   }
 
@@ -150,14 +149,30 @@ public final class Coordinator implements AutoCloseable {
     return stored;
   }
 
+  /** The future fails with {@link NotLeaderException} on a follower. */
+  public CompletableFuture<List<CoordinatorStatus>> listCoordinators() {
+    return CompletableFuture.supplyAsync(() -> createChanges().listCoordinators(), loop);
+  }
+
+  /**
+   * Makes a running node one of the coordinators, or removes it from them. The future fails like
+   * that of {@link #submit}, or with an {@link java.io.IOException} if a retry may succeed.
+   */
+  public CompletableFuture<Void> changeCoordinator(NodeId node, boolean isRemoved) {
+    return CompletableFuture.supplyAsync(this::createChanges, loop)
+        .thenComposeAsync(
+            changes -> isRemoved ? changes.removeCoordinator(node) : changes.addCoordinator(node),
+            loop);
+  }
+
   /** Hands the leadership to another active coordinator, if this one leads and there is one. */
   public CompletableFuture<Void> handOverLeadership() {
-    return CompletableFuture.supplyAsync(this::findSuccessor, loop)
+    return CompletableFuture.completedFuture(null)
         .thenComposeAsync(
-            successor ->
-                successor
-                    .map(consensus::transferLeadership)
-                    .orElseGet(() -> CompletableFuture.completedFuture(null)),
+            _ ->
+                leader == null
+                    ? CompletableFuture.completedFuture(null)
+                    : createChanges().handOverLeadership(),
             loop);
   }
 
@@ -173,15 +188,10 @@ public final class Coordinator implements AutoCloseable {
     consensus.close();
   }
 
-  /** Prefers the earliest to have joined, since a JVM that has just started is busy compiling. */
-  private Optional<NodeId> findSuccessor() {
-    return state.getMembership().getMembers().stream()
-        .filter(member -> member.descriptor().isCoordinator())
-        .filter(member -> member.status() != Member.Status.FENCED)
-        .sorted(Comparator.comparingInt(Member::generation))
-        .map(Member::getNodeId)
-        .filter(node -> leadership.isLocal() && !node.equals(leadership.leader()))
-        .findFirst();
+  private CoordinatorChanges createChanges() {
+    requireLeader();
+    return new CoordinatorChanges(
+        consensus, state.getMembership(), Objects.requireNonNull(leadership.leader()));
   }
 
   private Leader requireLeader() {
@@ -204,7 +214,7 @@ public final class Coordinator implements AutoCloseable {
             state,
             proposer,
             environment.objectStore(),
-            consensus.getMemberCount(),
+            consensus.getMembers().keySet(),
             this::updateRole);
     server.listWaitingSubscriptions().forEach(verifier::verifySubscription);
   }
@@ -291,6 +301,11 @@ public final class Coordinator implements AutoCloseable {
       state = ClusterState.fromSnapshot(snapshot);
       usage.update(state, false);
       updateRole();
+    }
+
+    @Override
+    public void onMembersChanged() {
+      server.announceCoordinators();
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.ebb.coordinator;
 
+import dev.ebb.cluster.Address;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.coordinator.consensus.Consensus;
@@ -9,12 +10,15 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /** A shared in-memory log, whose leader the test chooses. */
 final class FakeConsensusGroup {
   private static final Duration COMMIT_LATENCY = Duration.ofMillis(2);
+
+  SortedMap<NodeId, Address> addresses;
 
   private final List<byte[]> log = new ArrayList<>();
   private final Map<NodeId, GroupMember> members = new TreeMap<>();
@@ -85,8 +89,15 @@ final class FakeConsensusGroup {
     }
 
     @Override
-    public int getMemberCount() {
-      return TestCluster.COORDINATOR_COUNT;
+    public SortedMap<NodeId, Address> getMembers() {
+      return new TreeMap<>(addresses);
+    }
+
+    @Override
+    public CompletableFuture<Void> changeMembers(SortedMap<NodeId, Address> changed) {
+      addresses = changed;
+      members.values().forEach(member -> member.loop.execute(member.replica::onMembersChanged));
+      return CompletableFuture.completedFuture(null);
     }
 
     @Override

@@ -8,6 +8,7 @@ import dev.ebb.cluster.control.BilledUsage;
 import dev.ebb.cluster.control.ControlMessage;
 import dev.ebb.cluster.control.ControlPlane;
 import dev.ebb.cluster.control.CoordinatorClient;
+import dev.ebb.cluster.control.CoordinatorList;
 import dev.ebb.cluster.control.CpuTime;
 import dev.ebb.cluster.control.Route;
 import dev.ebb.cluster.control.TaskReport;
@@ -65,7 +66,8 @@ final class FakeNode implements ControlPlane.Listener {
     var replica = new LogReplica(loop, network, machine.getDisk("log"), incarnation);
     var descriptor = Fixtures.createDescriptor(incarnation, network.getAddress(), isCoordinator);
     loop.whenComplete(
-        CoordinatorClient.join(loop, network, cluster.listAddresses(), descriptor, isStandby),
+        CoordinatorClient.join(
+            loop, network, new CoordinatorList(cluster.listAddresses()), descriptor, isStandby),
         joined -> {
           client = joined;
           client.addListener(this);

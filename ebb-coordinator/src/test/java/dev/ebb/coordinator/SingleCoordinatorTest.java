@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.control.CoordinatorClient;
+import dev.ebb.cluster.control.CoordinatorList;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.metadata.ClusterSeed;
 import dev.ebb.cluster.metadata.Deployment;
@@ -29,7 +30,9 @@ class SingleCoordinatorTest {
     Machine worker = simulation.addMachine("worker");
     var fetched =
         CoordinatorClient.fetchView(
-            worker.getLoop(), worker.getNetwork(), List.of(machine.getNetwork().getAddress()));
+            worker.getLoop(),
+            worker.getNetwork(),
+            new CoordinatorList(Map.of(new NodeId(0), machine.getNetwork().getAddress())));
     simulation.runFor(Duration.ofSeconds(5));
     Coordinator first = startCoordinator(() -> deployment);
     assertThat(simulation.await(fetched).deployment()).isEqualTo(deployment);
@@ -72,7 +75,11 @@ class SingleCoordinatorTest {
     return simulation.await(
         Coordinator.start(
             environment,
-            new SingleNodeConsensus(loop, new NodeId(0), machine.getDisk("consensus")),
+            new SingleNodeConsensus(
+                loop,
+                new NodeId(0),
+                machine.getNetwork().getAddress(),
+                machine.getDisk("consensus")),
             () -> new ClusterSeed(deployment.get()),
             new CoordinatorConfig(1, 4, Duration.ofMillis(300))));
   }

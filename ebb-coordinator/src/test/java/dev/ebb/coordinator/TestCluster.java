@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -49,16 +50,19 @@ final class TestCluster {
     this.simulation = new Simulation(seed);
     this.config = new CoordinatorConfig(workerCount, workerCount, Duration.ofMillis(300));
     this.hasStandbyPool = hasStandbyPool;
+    consensus.addresses = listAddresses();
     for (int id = 0; id < COORDINATOR_COUNT; id++) {
       startNode(id);
     }
     electLeader(0);
   }
 
-  List<Address> listAddresses() {
-    return IntStream.range(0, COORDINATOR_COUNT)
-        .mapToObj(id -> getMachine(id).getNetwork().getAddress())
-        .toList();
+  SortedMap<NodeId, Address> listAddresses() {
+    var addresses = new TreeMap<NodeId, Address>();
+    for (int id = 0; id < COORDINATOR_COUNT; id++) {
+      addresses.put(new NodeId(id), getMachine(id).getNetwork().getAddress());
+    }
+    return addresses;
   }
 
   Machine getMachine(int id) {

@@ -1,8 +1,8 @@
 package dev.ebb.cli.admin;
 
-import dev.ebb.cli.client.AdminClient;
 import dev.ebb.cli.client.UrlOption;
 import java.io.IOException;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -22,8 +22,8 @@ public final class AcceptLossCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    try (AdminClient client = urlOption.createClient()) {
-      client.acceptLoss(log);
+    try (var client = new OperatorClient(urlOption)) {
+      client.postDecision("/accept-loss", Map.of("log", log), log);
     }
     System.out.println("recovering from the remaining copies of the log of " + log);
     return 0;

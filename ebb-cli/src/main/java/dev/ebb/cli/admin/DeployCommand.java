@@ -2,6 +2,7 @@ package dev.ebb.cli.admin;
 
 import dev.ebb.cli.client.AdminClient;
 import dev.ebb.cli.client.HttpStatusException;
+import dev.ebb.cli.client.RequestRetrier;
 import dev.ebb.cli.client.UrlOption;
 import dev.ebb.cli.options.CodeOptions;
 import dev.ebb.cluster.metadata.Deployment;

@@ -1,9 +1,9 @@
 package dev.ebb.cli.admin;
 
-import dev.ebb.cli.client.AdminClient;
 import dev.ebb.cli.client.UrlOption;
 import dev.ebb.cluster.metadata.RecoveryOverride;
 import java.io.IOException;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -26,8 +26,8 @@ public final class ResumeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    try (AdminClient client = urlOption.createClient()) {
-      client.resumeTask(task, waiver);
+    try (var client = new OperatorClient(urlOption)) {
+      client.postDecision("/resume", Map.of("task", task, "accept", waiver.name()), task);
     }
     System.out.println("resuming " + task);
     return 0;

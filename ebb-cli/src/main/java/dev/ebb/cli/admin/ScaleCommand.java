@@ -1,9 +1,9 @@
 package dev.ebb.cli.admin;
 
-import dev.ebb.cli.client.AdminClient;
 import dev.ebb.cli.client.UrlOption;
 import dev.ebb.cluster.system.ConfigurationException;
 import java.io.IOException;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -23,8 +23,8 @@ public final class ScaleCommand implements Callable<Integer> {
     if (!isAutomatic && !target.matches("[1-9]\\d{0,8}")) {
       throw new ConfigurationException("'" + target + "' is neither a positive number nor 'auto'");
     }
-    try (AdminClient client = urlOption.createClient()) {
-      client.setWorkerCount(isAutomatic ? null : Integer.valueOf(target));
+    try (var client = new OperatorClient(urlOption)) {
+      client.postJson("/scale", Map.of("workers", isAutomatic ? "auto" : Integer.valueOf(target)));
     }
     System.out.println(isAutomatic ? "scaling automatically" : "scaling to " + target + " workers");
     return 0;

@@ -1,8 +1,8 @@
 package dev.ebb.cli.admin;
 
-import dev.ebb.cli.client.AdminClient;
 import dev.ebb.cli.client.UrlOption;
 import java.io.IOException;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -18,8 +18,8 @@ public final class SkipCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    try (AdminClient client = urlOption.createClient()) {
-      client.skipRecord(task);
+    try (var client = new OperatorClient(urlOption)) {
+      client.postDecision("/skip", Map.of("task", task), task);
     }
     System.out.println("resuming " + task + "; the record becomes a dead letter");
     return 0;

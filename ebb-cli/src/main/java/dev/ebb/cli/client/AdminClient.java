@@ -4,7 +4,6 @@ import dev.ebb.admin.UploadRoutes;
 import dev.ebb.admin.http.Json;
 import dev.ebb.cli.credentials.UserCredentials;
 import dev.ebb.cluster.metadata.Deployment;
-import dev.ebb.cluster.metadata.RecoveryOverride;
 import dev.ebb.cluster.system.ConfigurationException;
 import dev.ebb.coordinator.ClusterStatus;
 import dev.ebb.planner.CapacityEstimate;
@@ -73,27 +72,8 @@ public final class AdminClient implements AutoCloseable {
     return Json.MAPPER.treeToValue(body, CapacityEstimate.class);
   }
 
-  /** Fixes the worker count, or leaves it to the planner if {@code workerCount} is null. */
-  public void setWorkerCount(@Nullable Integer workerCount)
-      throws IOException, InterruptedException {
-    post("/scale", Map.of("workers", workerCount == null ? "auto" : workerCount));
-  }
-
   public void drainNode(int nodeId, boolean isCancelled) throws IOException, InterruptedException {
     post("/drain", Map.of("node", nodeId, "cancel", isCancelled));
-  }
-
-  public void resumeTask(String task, RecoveryOverride waiver)
-      throws IOException, InterruptedException {
-    post("/resume", Map.of("task", task, "accept", waiver.name()));
-  }
-
-  public void skipRecord(String task) throws IOException, InterruptedException {
-    post("/skip", Map.of("task", task));
-  }
-
-  public void acceptLoss(String log) throws IOException, InterruptedException {
-    post("/accept-loss", Map.of("log", log));
   }
 
   public Deployment getDeployment() throws IOException, InterruptedException {

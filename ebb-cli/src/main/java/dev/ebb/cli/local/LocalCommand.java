@@ -19,6 +19,7 @@ import dev.ebb.cli.options.StoreOptions;
 import dev.ebb.cli.options.TaskOptions;
 import dev.ebb.cluster.Address;
 import dev.ebb.cluster.NodeId;
+import dev.ebb.cluster.control.CoordinatorList;
 import dev.ebb.cluster.io.ObjectStore;
 import dev.ebb.cluster.system.FileOperations;
 import dev.ebb.cluster.system.NettyEventLoop;
@@ -29,7 +30,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -129,7 +129,7 @@ public final class LocalCommand implements Callable<Integer> {
   }
 
   private void runCluster(NodeCommandFactory commands) throws IOException, InterruptedException {
-    Collection<Address> coordinators = commands.coordinators().values();
+    var coordinators = new CoordinatorList(commands.coordinators());
     try (var loop = new NettyEventLoop("admin", Failures::halt);
         var network =
             new NettyNetwork(loop, new Address(HOST, 0), HOST, security.getCredentials());

@@ -91,7 +91,7 @@ final class Node {
   void runIncarnation() throws IOException {
     // This comes first, since a node deletes the files that its cluster does not refer to.
     clusterIdFile.storeClusterId(
-        CoordinatorClient.fetchView(controlLoop, network, options.getCoordinatorAddresses())
+        CoordinatorClient.fetchView(controlLoop, network, options.getCoordinators())
             .join()
             .clusterId());
     var self = new Incarnation(options.getNodeId(), new SecureRandom().nextLong());
@@ -104,7 +104,7 @@ final class Node {
         CoordinatorClient.join(
             controlLoop,
             network,
-            options.getCoordinatorAddresses(),
+            options.getCoordinators(),
             createDescriptor(self),
             options.isStandby),
         client -> serveUntilFenced(client, replica, () -> stopped.complete(null)),

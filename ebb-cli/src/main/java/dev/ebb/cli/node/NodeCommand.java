@@ -124,7 +124,7 @@ public final class NodeCommand implements Callable<Integer> {
             httpAddress,
             loop,
             network,
-            options.getCoordinatorAddresses(),
+            options.getCoordinators(),
             options.security.createAccessPolicy(options.getAdvertisedHost()));
     admin.addRoutes(UploadRoutes.createRoutes(store));
     admin.addRoutes(MonitoringRoutes.createRoutes(monitor));
@@ -142,14 +142,17 @@ public final class NodeCommand implements Callable<Integer> {
     var loop = new NettyEventLoop("coordinator", Failures::halt);
     Provisioner provisioner =
         provisionerOptions.createProvisioner(
-            loop, network, options.getCoordinatorIds(), scalingOptions.getProvisionDelay());
+            loop,
+            network,
+            options.getCoordinators().getAddresses().keySet(),
+            scalingOptions.getProvisionDelay());
     var consensus = new RatisConsensus(loop, network, options.createRaftConfig(), identity);
     var environment = new CoordinatorEnvironment(loop, network, store, provisioner);
     Coordinator coordinator = awaitStart(Coordinator.start(environment, consensus, seed, config));
     AdminService.listen(loop, network, coordinator);
     monitor.observeCoordinator(coordinator);
     pipelineOptions.checkResumable(
-        CoordinatorClient.fetchView(loop, network, options.getCoordinatorAddresses()).join(),
+        CoordinatorClient.fetchView(loop, network, options.getCoordinators()).join(),
         workers.max());
     return coordinator;
   }

@@ -4,17 +4,18 @@ import dev.ebb.cli.credentials.CredentialsOption;
 import dev.ebb.cli.options.Ports;
 import dev.ebb.cluster.Address;
 import dev.ebb.cluster.NodeId;
+import dev.ebb.cluster.control.CoordinatorList;
 import dev.ebb.cluster.system.ConfigurationException;
 import dev.ebb.coordinator.consensus.RatisConfig;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -116,6 +117,8 @@ final class NodeOptions {
 
   @Mixin CredentialsOption security = new CredentialsOption();
 
+  private @Nullable CoordinatorList coordinatorList;
+
   /** Throws if the options contradict each other. */
   void validate() {
     if (id < 1) {
@@ -166,18 +169,22 @@ final class NodeOptions {
     return self != null ? self.port() : DEFAULT_INTERNAL_PORT;
   }
 
-  Set<NodeId> getCoordinatorIds() {
-    return coordinators.keySet().stream().map(NodeId::new).collect(Collectors.toSet());
-  }
-
-  List<Address> getCoordinatorAddresses() {
-    return List.copyOf(coordinators.values());
+  /** Returns the process's one list, which follows the cluster's changes. */
+  synchronized CoordinatorList getCoordinators() {
+    if (coordinatorList == null) {
+      var configured = new TreeMap<NodeId, Address>();
+      coordinators.forEach((peerId, address) -> configured.put(new NodeId(peerId), address));
+      Executor writeExecutor =
+          Executors.newSingleThreadExecutor(
+              Thread.ofPlatform().name("coordinators-file").daemon().factory());
+      coordinatorList =
+          new CoordinatorsFile(dataDirectory, getNodeId(), configured, writeExecutor).loadList();
+    }
+    return coordinatorList;
   }
 
   RatisConfig createRaftConfig() {
-    var peers = new TreeMap<NodeId, Address>();
-    coordinators.forEach((peerId, address) -> peers.put(new NodeId(peerId), address));
-    return new RatisConfig(getNodeId(), peers, dataDirectory.resolve("raft"));
+    return new RatisConfig(getNodeId(), getCoordinators(), dataDirectory.resolve("raft"));
   }
 
   private InetAddress resolveBindHost() {

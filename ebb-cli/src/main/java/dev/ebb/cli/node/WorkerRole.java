@@ -122,8 +122,7 @@ final class WorkerRole {
 
   private void loadCurrentVersion(ClusterIdentity identity) throws IOException, ExecutionException {
     ControlMessage.View view =
-        CoordinatorClient.fetchView(loop, environment.network(), options.getCoordinatorAddresses())
-            .join();
+        CoordinatorClient.fetchView(loop, environment.network(), options.getCoordinators()).join();
     identity.checkClusterId(view.clusterId());
     ObjectStore store = environment.objectStore();
     waitUntilMounted(store);

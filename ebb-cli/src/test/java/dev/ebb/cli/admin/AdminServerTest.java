@@ -10,6 +10,8 @@ import dev.ebb.admin.http.AccessPolicy;
 import dev.ebb.admin.http.HttpServers;
 import dev.ebb.cli.client.AdminClient;
 import dev.ebb.cluster.Address;
+import dev.ebb.cluster.NodeId;
+import dev.ebb.cluster.control.CoordinatorList;
 import dev.ebb.cluster.security.NodeCredentials;
 import dev.ebb.cluster.security.Secrets;
 import dev.ebb.cluster.system.NettyEventLoop;
@@ -30,6 +32,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -55,7 +58,9 @@ class AdminServerTest {
         AdminMessage.PROTOCOL,
         loop,
         (connection, request) -> connection.send(AdminMessage.Reply.createSuccess(request)));
-    var coordinators = List.of(unresponsive.getAddress(), leader.getAddress());
+    var coordinators =
+        new CoordinatorList(
+            Map.of(new NodeId(1), unresponsive.getAddress(), new NodeId(2), leader.getAddress()));
     server = new AdminServer(ANY_PORT, loop, leader, coordinators, POLICY);
     var store = new DirectoryObjectStore(storeDirectory);
     store.initialize();
@@ -114,7 +119,12 @@ class AdminServerTest {
           connection.close();
         });
     try (var leaderless =
-            new AdminServer(ANY_PORT, loop, leader, List.of(follower.getAddress()), POLICY);
+            new AdminServer(
+                ANY_PORT,
+                loop,
+                leader,
+                new CoordinatorList(Map.of(new NodeId(1), follower.getAddress())),
+                POLICY);
         var client = new AdminClient(leaderless.getUrl(), null)) {
       assertThatThrownBy(client::getStatus)
           .hasMessage("the coordinators have no leader; node-2 does not vote");
@@ -168,7 +178,13 @@ class AdminServerTest {
     Files.writeString(directory.resolve("users"), "ada " + right + " " + token);
     var policy = new AccessPolicy(NodeCredentials.load(directory), List.of());
     server.close();
-    server = new AdminServer(ANY_PORT, loop, leader, List.of(leader.getAddress()), policy);
+    server =
+        new AdminServer(
+            ANY_PORT,
+            loop,
+            leader,
+            new CoordinatorList(Map.of(new NodeId(1), leader.getAddress())),
+            policy);
 
     String request = "GET /status HTTP/1.1\r\nAuthorization: Bearer " + token + "\r\n\r\n";
     assertThat(readStatusLine(sendRaw(request))).contains(expectedCode);
@@ -178,7 +194,12 @@ class AdminServerTest {
   void reportsThatThereIsNoLeader() {
     leader.close();
     try (var leaderless =
-            new AdminServer(ANY_PORT, loop, leader, List.of(leader.getAddress()), POLICY);
+            new AdminServer(
+                ANY_PORT,
+                loop,
+                leader,
+                new CoordinatorList(Map.of(new NodeId(1), leader.getAddress())),
+                POLICY);
         var client = new AdminClient(leaderless.getUrl(), null)) {
       assertThatThrownBy(client::getStatus).hasMessage("the coordinators have no leader");
     }

@@ -76,8 +76,24 @@ class ElectionRetryTest {
 
   @Test
   void retriesADrainWhoseFirstResponseIsLost() throws Exception {
-    responses.addAll(List.of(LOST, ACCEPTED, createStatus("drained")));
+    responses.addAll(List.of(LOST, LOST, LOST, ACCEPTED, createStatus("drained")));
     assertThat(runCommand(new DrainCommand(), "2")).isZero();
+  }
+
+  @Test
+  void retriesAScale() throws Exception {
+    responses.addAll(List.of(LOST, NO_LEADER, ACCEPTED));
+    assertThat(runCommand(new ScaleCommand(), "2")).isZero();
+  }
+
+  @Test
+  void acceptsASkipWhoseFirstAttemptHasTakenEffect() throws Exception {
+    var stopped = new Response(200, Map.of("waits", List.of("task-0-11 is stopped")));
+    responses.addAll(List.of(stopped, LOST, REFUSED, ACCEPTED));
+    assertThat(runCommand(new SkipCommand(), "task-0-11")).isZero();
+
+    responses.addAll(List.of(stopped, LOST, REFUSED, ACCEPTED));
+    assertThatThrownBy(() -> runCommand(new SkipCommand(), "task-0-1")).hasMessage("refused");
   }
 
   @Test

@@ -1,6 +1,7 @@
 package dev.ebb.cluster.control;
 
 import dev.ebb.api.codec.Codecs;
+import dev.ebb.cluster.Address;
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.TaskId;
@@ -14,11 +15,12 @@ import dev.ebb.cluster.metadata.HistoryPosition;
 import dev.ebb.cluster.metadata.Member;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The protocol between a node and the coordinators. A node subscribes at any coordinator, which
- * stays silent until it leads. The leader sends a {@link View}, then {@link Update}s.
+ * only names the others until it leads. The leader sends a {@link View}, then {@link Update}s.
  */
 public sealed interface ControlMessage {
   Protocol<ControlMessage> PROTOCOL =
@@ -125,4 +127,7 @@ public sealed interface ControlMessage {
   /** See {@link ControlPlane#readRetentionTimes}. {@code wallTimeMs} is the worker's. */
   record ReadRetentionTimes(long requestId, long wallTimeMs, List<Long> retentionsMs)
       implements ControlMessage {}
+
+  /** Every coordinator's answer to {@link Subscribe}, which it repeats after each change. */
+  record Coordinators(Map<NodeId, Address> addresses) implements ControlMessage {}
 }

@@ -1,6 +1,5 @@
 package dev.ebb.cluster.control;
 
-import dev.ebb.cluster.Address;
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.Outcome;
@@ -53,7 +52,7 @@ public final class CoordinatorClient implements ControlPlane, AutoCloseable {
   private final EventLoop loop;
   private final NodeDescriptor descriptor;
   private final Network network;
-  private final List<Address> coordinators;
+  private final CoordinatorList coordinators;
   private final LeaderConnection leader;
   private final PeerProber prober;
   private final SortedMap<NodeId, Member> members = new TreeMap<>();
@@ -75,7 +74,7 @@ public final class CoordinatorClient implements ControlPlane, AutoCloseable {
   private record Request(ControlMessage message, Consumer<Response> onResponse) {}
 
   private CoordinatorClient(
-      EventLoop loop, Network network, List<Address> coordinators, NodeDescriptor descriptor) {
+      EventLoop loop, Network network, CoordinatorList coordinators, NodeDescriptor descriptor) {
     this.loop = loop;
     this.descriptor = descriptor;
     this.network = network;
@@ -97,7 +96,7 @@ public final class CoordinatorClient implements ControlPlane, AutoCloseable {
   public static CompletableFuture<CoordinatorClient> join(
       EventLoop loop,
       Network network,
-      List<Address> coordinators,
+      CoordinatorList coordinators,
       NodeDescriptor descriptor,
       boolean isStandby) {
     var joined = new CompletableFuture<CoordinatorClient>();
@@ -113,7 +112,7 @@ public final class CoordinatorClient implements ControlPlane, AutoCloseable {
 
   /** Reads the leader's view without joining, waiting for as long as there is no leader. */
   public static CompletableFuture<View> fetchView(
-      EventLoop loop, Network network, List<Address> coordinators) {
+      EventLoop loop, Network network, CoordinatorList coordinators) {
     var firstView = new CompletableFuture<View>();
     Consumer<ControlMessage> consumer =
         message -> {

@@ -2,6 +2,7 @@ package dev.ebb.cluster.control;
 
 import dev.ebb.cluster.Address;
 import dev.ebb.cluster.Incarnation;
+import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.control.ControlMessage.Heartbeat;
 import dev.ebb.cluster.control.ControlMessage.Subscribe;
 import dev.ebb.cluster.control.ControlMessage.Update;
@@ -36,7 +37,7 @@ final class LeaderConnection implements AutoCloseable {
 
   private final EventLoop loop;
   private final Network network;
-  private final List<Address> coordinators;
+  private final CoordinatorList coordinators;
   private final @Nullable Incarnation incarnation;
   private final Consumer<ControlMessage> consumer;
   private final Map<Address, Session> candidates = new LinkedHashMap<>();
@@ -48,15 +49,13 @@ final class LeaderConnection implements AutoCloseable {
   LeaderConnection(
       EventLoop loop,
       Network network,
-      List<Address> coordinators,
+      CoordinatorList coordinators,
       @Nullable Incarnation incarnation,
       Consumer<ControlMessage> consumer) {
-    if (coordinators.isEmpty()) {
-      throw new IllegalArgumentException("coordinators must have at least one address");
-    }
+
     this.loop = loop;
     this.network = network;
-    this.coordinators = List.copyOf(coordinators);
+    this.coordinators = coordinators;
     this.incarnation = incarnation;
     this.consumer = consumer;
     this.timer = new AlignedTimer(loop, ControlMessage.HEARTBEAT_INTERVAL, this::sendHeartbeat);
@@ -108,7 +107,9 @@ final class LeaderConnection implements AutoCloseable {
 
   private void searchLeader() {
     if (!isClosed && !isLeaderResponsive()) {
-      coordinators.forEach(address -> candidates.computeIfAbsent(address, Session::new));
+      coordinators
+          .listContacts()
+          .forEach(address -> candidates.computeIfAbsent(address, Session::new));
     }
   }
 
@@ -127,6 +128,7 @@ final class LeaderConnection implements AutoCloseable {
   private final class Session implements Receiver<ControlMessage> {
     final Address address;
     final Connection<ControlMessage> connection;
+    Map<NodeId, Address> namedCoordinators = Map.of();
     int silentPeriods;
 
     Session(Address address) {
@@ -141,12 +143,22 @@ final class LeaderConnection implements AutoCloseable {
 
     @Override
     public void onMessage(Connection<ControlMessage> source, ControlMessage message) {
+      if (message instanceof ControlMessage.Coordinators(var addresses)) {
+        namedCoordinators = addresses;
+        if (equals(leader)) {
+          coordinators.applyAnnouncement(addresses);
+        } else {
+          coordinators.addContacts(addresses.values());
+        }
+        return;
+      }
       // A deposed leader's view is ignored, and its session expires as a candidate.
       if (message instanceof View view
           && isCurrent(view.content().position())
           && candidates.remove(address, this)) {
         closeLeader();
         leader = this;
+        coordinators.applyAnnouncement(namedCoordinators);
         position = view.content().position();
         sendHeartbeat(); // The answer to a join must have time bounds.
       }

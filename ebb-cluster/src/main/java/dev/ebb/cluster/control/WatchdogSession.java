@@ -1,11 +1,9 @@
 package dev.ebb.cluster.control;
 
-import dev.ebb.cluster.Address;
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.Network;
 import dev.ebb.cluster.metadata.Command;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A worker's second session with the leader, on a loop that user code cannot block. */
@@ -14,7 +12,8 @@ public final class WatchdogSession implements AutoCloseable {
   private @Nullable ControlMessage latestMessage;
   private Runnable onOutcome = () -> {};
 
-  WatchdogSession(EventLoop loop, Network network, List<Address> coordinators, Incarnation worker) {
+  WatchdogSession(
+      EventLoop loop, Network network, CoordinatorList coordinators, Incarnation worker) {
     leader = new LeaderConnection(loop, network, coordinators, worker, this::handleMessage);
   }
 

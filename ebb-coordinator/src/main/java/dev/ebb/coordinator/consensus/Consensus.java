@@ -1,7 +1,9 @@
 package dev.ebb.coordinator.consensus;
 
+import dev.ebb.cluster.Address;
 import dev.ebb.cluster.NodeId;
 import java.util.Optional;
+import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -16,8 +18,17 @@ public interface Consensus extends AutoCloseable {
    */
   CompletableFuture<byte[]> propose(byte[] entry);
 
-  /** Returns the number of coordinators, absent ones too. */
-  int getMemberCount();
+  /** Returns the coordinators, absent ones too. */
+  SortedMap<NodeId, Address> getMembers();
+
+  /**
+   * Commits {@code members}, which differ from the present ones by one node. A new member catches
+   * up before it counts. After a failure, the change may still be committed.
+   */
+  default CompletableFuture<Void> changeMembers(SortedMap<NodeId, Address> members) {
+    return CompletableFuture.failedFuture(
+        new IllegalArgumentException("the coordinators are fixed"));
+  }
 
   /** Returns why this coordinator cannot take its full part in elections yet, if it cannot. */
   default Optional<String> describeWait() {
@@ -42,6 +53,9 @@ public interface Consensus extends AutoCloseable {
     void restoreSnapshot(byte[] snapshot);
 
     void onLeadershipChanged(Leadership leadership);
+
+    /** Reports that {@link Consensus#getMembers} has changed. */
+    default void onMembersChanged() {}
   }
 
   /**

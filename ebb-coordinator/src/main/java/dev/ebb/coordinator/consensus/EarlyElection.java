@@ -7,8 +7,9 @@ import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.Network;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Objects;
-import java.util.SortedMap;
+import java.util.TreeMap;
 import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
@@ -35,13 +36,18 @@ final class EarlyElection implements AutoCloseable {
 
   /** Watches {@code leader}, which is another member, until it is closed. */
   EarlyElection(
-      EventLoop loop, Network network, RatisConfig config, RaftServer raft, NodeId leader) {
+      EventLoop loop,
+      Network network,
+      NodeId self,
+      Map<NodeId, Address> members,
+      RaftServer raft,
+      NodeId leader) {
     this.loop = loop;
     this.raft = raft;
     this.leader = leader;
-    SortedMap<NodeId, Address> others = config.getOtherNodeAddresses();
+    var others = new TreeMap<>(members);
     Address address = Objects.requireNonNull(others.remove(leader));
-    Duration delay = TURN_DURATION.multipliedBy(others.headMap(config.self()).size());
+    Duration delay = TURN_DURATION.multipliedBy(others.headMap(self).size());
     watch =
         new LeaderWatch(
             loop, network, address, () -> timer = loop.schedule(delay, this::startElection));

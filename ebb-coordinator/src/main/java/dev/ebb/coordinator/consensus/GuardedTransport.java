@@ -1,5 +1,6 @@
 package dev.ebb.coordinator.consensus;
 
+import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
@@ -23,6 +24,7 @@ import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
 import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,10 +35,15 @@ import org.jspecify.annotations.Nullable;
 final class GuardedTransport implements RpcType {
   private static final String FACTORY_KEY = "ebb.factory";
 
+  /** Runs before each message leaves this member. */
+  interface SendHook {
+    void prepareSend() throws IOException;
+  }
+
   static Parameters createParameters(
-      RaftFloor floor, Function<RaftServer, RaftServerRpc> rpcFactory) {
+      RaftFloor floor, SendHook hook, Function<RaftServer, RaftServerRpc> rpcFactory) {
     var parameters = new Parameters();
-    parameters.put(FACTORY_KEY, new Factory(rpcFactory, floor), Factory.class);
+    parameters.put(FACTORY_KEY, new Factory(rpcFactory, floor, hook), Factory.class);
     return parameters;
   }
 
@@ -53,11 +60,13 @@ final class GuardedTransport implements RpcType {
   private static final class Factory implements ServerFactory {
     private final Function<RaftServer, RaftServerRpc> rpcFactory;
     private final RaftFloor floor;
+    private final SendHook hook;
     private final Map<RaftPeerId, FollowerInfo> followers = new ConcurrentHashMap<>();
 
-    Factory(Function<RaftServer, RaftServerRpc> rpcFactory, RaftFloor floor) {
+    Factory(Function<RaftServer, RaftServerRpc> rpcFactory, RaftFloor floor, SendHook hook) {
       this.rpcFactory = rpcFactory;
       this.floor = floor;
+      this.hook = hook;
     }
 
     @Override
@@ -67,8 +76,9 @@ final class GuardedTransport implements RpcType {
 
     @Override
     public RaftServerRpc newRaftServerRpc(RaftServer server) {
-      RaftServer inbound = createProxy(RaftServer.class, server, result -> result);
-      return createProxy(RaftServerRpc.class, rpcFactory.apply(inbound), this::correctResult);
+      RaftServer inbound = createProxy(RaftServer.class, server, () -> {}, hook, result -> result);
+      return createProxy(
+          RaftServerRpc.class, rpcFactory.apply(inbound), hook, () -> {}, this::correctResult);
     }
 
     @Override
@@ -79,13 +89,24 @@ final class GuardedTransport implements RpcType {
     }
 
     private <T> T createProxy(
-        Class<T> type, T target, UnaryOperator<@Nullable Object> resultMapper) {
+        Class<T> type,
+        T target,
+        SendHook beforeCall,
+        SendHook afterCall,
+        UnaryOperator<@Nullable Object> resultMapper) {
       InvocationHandler handler =
           (_, method, arguments) -> {
             Object request = arguments == null ? null : arguments[0];
+            boolean isMessage = request instanceof MessageLite;
             floor.checkRequest(request);
+            if (isMessage) {
+              beforeCall.prepareSend();
+            }
             try {
               Object result = method.invoke(target, arguments);
+              if (isMessage) {
+                afterCall.prepareSend();
+              }
               floor.checkRequest(request); // A revoked floor does not cover this result.
               return resultMapper.apply(result);
             } catch (InvocationTargetException failure) {

@@ -1,7 +1,6 @@
 package dev.ebb.coordinator.consensus;
 
 import dev.ebb.cluster.Address;
-import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.Connection;
 import dev.ebb.cluster.io.Network;
@@ -10,15 +9,16 @@ import dev.ebb.coordinator.consensus.RaftMessage.Method;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
@@ -51,7 +51,9 @@ final class NetworkRaftRpc implements RaftServerRpc {
   private final RaftServer server;
   private final BooleanSupplier isDiskStalled;
   private final NettyEventLoop loop;
-  private final Map<RaftPeerId, RaftPeerClient> clients = new HashMap<>();
+  private final Function<RaftPeer, Address> addressResolver;
+  private final Map<RaftPeerId, RaftPeer> peers = new ConcurrentHashMap<>();
+  private final Map<Address, RaftPeerClient> clients = new ConcurrentHashMap<>();
 
   /** Serves the calls in their order. They block while the Raft log is synced. */
   private final ExecutorService callExecutor =
@@ -67,18 +69,16 @@ final class NetworkRaftRpc implements RaftServerRpc {
 
   NetworkRaftRpc(
       Network network,
-      Map<NodeId, Address> peers,
+      Function<RaftPeer, Address> addressResolver,
       RaftServer server,
       BooleanSupplier isDiskStalled,
       Consumer<Throwable> fatalHandler) {
     this.network = network;
+    this.addressResolver = addressResolver;
     this.server = server;
     this.isDiskStalled = isDiskStalled;
     // A loop of its own, so that the coordinator's work delays no heartbeat.
     loop = new NettyEventLoop("raft", fatalHandler);
-    peers.forEach(
-        (node, address) ->
-            clients.put(RatisConfig.toPeerId(node), new RaftPeerClient(loop, network, address)));
   }
 
   @Override
@@ -139,9 +139,10 @@ final class NetworkRaftRpc implements RaftServerRpc {
     return SupportedRpcType.NETTY;
   }
 
-  /** Does nothing, since the members are fixed. */
   @Override
-  public void addRaftPeers(Collection<RaftPeer> peers) {}
+  public void addRaftPeers(Collection<RaftPeer> added) {
+    added.forEach(peer -> peers.put(peer.getId(), peer));
+  }
 
   /** Does nothing, since a {@link RaftPeerClient} reconnects by itself. */
   @Override
@@ -153,12 +154,15 @@ final class NetworkRaftRpc implements RaftServerRpc {
       // Its heartbeats would keep the others from electing a leader that can commit.
       throw new IOException("a member whose disk hangs neither leads nor stands for election");
     }
-    RaftPeerId peer = RaftPeerId.valueOf(header.getReplyId());
-    RaftPeerClient client = clients.get(peer);
-    if (client == null) {
-      throw new IOException("Raft member " + peer + " is not among the coordinators");
+    RaftPeerId peerId = RaftPeerId.valueOf(header.getReplyId());
+    RaftPeer peer = peers.get(peerId);
+    if (peer == null) {
+      throw new IOException("Raft member " + peerId + " is not among the coordinators");
     }
-    return client.call(method, request.toByteArray());
+    return clients
+        .computeIfAbsent(
+            addressResolver.apply(peer), address -> new RaftPeerClient(loop, network, address))
+        .call(method, request.toByteArray());
   }
 
   private void onMessage(Connection<RaftMessage> connection, RaftMessage message) {

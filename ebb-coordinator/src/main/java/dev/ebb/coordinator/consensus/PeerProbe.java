@@ -12,7 +12,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.SortedMap;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -21,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds the floor of a coordinator that has just started: a position that is at least the one that
  * it had before, whatever its disk says now. Each vote and each acknowledgement that it may have
- * forgotten went to a candidate or a leader, so their positions bound its own.
+ * forgotten went to a candidate or a leader, so their positions bound its own. If its {@link
+ * LocalWitness} confirms its disk, it needs only a majority.
  */
 final class PeerProbe implements AutoCloseable {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
@@ -38,25 +40,43 @@ final class PeerProbe implements AutoCloseable {
   private final EventLoop loop;
   private final Network network;
   private final ClusterIdentity identity;
+  private final NodeId self;
+  private final LocalWitness witness;
   private final Consumer<RaftPosition> onFloor;
   private final List<Peer> peers = new ArrayList<>();
   private final Cancellable poller;
+
+  /** That of the most current log so far. The member's own may be as old as its disk. */
+  private Configuration configuration;
+
   private int pollCount;
 
-  /** Starts to query {@code otherMembers}, and calls {@code onFloor} once. */
+  /** The members as of a log's position. */
+  record Configuration(RaftPosition position, Map<NodeId, Address> members) {}
+
+  /** Starts to query the other members, and calls {@code onFloor} once. */
   PeerProbe(
       EventLoop loop,
       Network network,
-      SortedMap<NodeId, Address> otherMembers,
+      NodeId self,
+      Configuration stored,
+      LocalWitness witness,
       ClusterIdentity identity,
       Consumer<RaftPosition> onFloor) {
     this.loop = loop;
     this.network = network;
+    this.self = self;
+    this.witness = witness;
     this.identity = identity;
     this.onFloor = onFloor;
-    otherMembers.forEach((node, address) -> peers.add(new Peer(node, address)));
-    peers.forEach(Peer::sendQuery);
+    configuration = stored;
+    witness.verifyDisk(stored.position());
     poller = loop.schedulePeriodically(POLL_INTERVAL, this::poll);
+    updatePeers();
+  }
+
+  Map<NodeId, Address> getMembers() {
+    return configuration.members();
   }
 
   /** Returns why there is no floor yet. */
@@ -67,6 +87,11 @@ final class PeerProbe implements AutoCloseable {
           .collect(
               Collectors.joining(
                   ", ", "the cluster ids differ: it has " + identity.getClusterId() + ", ", ""));
+    }
+    Answer dissenter = findBootstrapConflict();
+    if (dissenter != null) {
+      return "its --coordinators lists %s, but that of %s lists %s"
+          .formatted(getMembers().keySet(), dissenter.sender(), dissenter.members().keySet());
     }
     return "its disk may be old, and it has no answer from "
         + peers.stream().filter(peer -> peer.answer == null).map(peer -> peer.node).toList();
@@ -99,11 +124,83 @@ final class PeerProbe implements AutoCloseable {
         answers.stream()
             .map(Answer::position)
             .reduce(RaftPosition.INITIAL, RaftPosition::mergeWith);
-    if (answers.size() == peers.size()
-        || (pollCount >= POLLS_UNTIL_QUORUM_SUFFICES && hasLiveQuorum(answers, floor.term()))) {
-      close();
-      onFloor.accept(floor);
+    RaftPosition witnessedFloor = witness.findFloor();
+    if (findBootstrapConflict() != null) {
+      return;
     }
+    if (witnessedFloor != null && isMember() && isQuorum(1 + countConfirmations(answers))) {
+      finish(witnessedFloor, answers);
+    } else if (answers.size() == peers.size()
+        || ((pollCount >= POLLS_UNTIL_QUORUM_SUFFICES || !isMember())
+            && hasLiveQuorum(answers, floor.term()))) {
+      finish(floor, answers);
+    }
+  }
+
+  private void finish(RaftPosition floor, List<Answer> answers) {
+    close();
+    for (Answer answer : answers) {
+      Long token = answer.tokens().get(answer.sender());
+      if (token != null
+          && (answer.isVoter() || !witness.getTokens().containsKey(answer.sender()))) {
+        witness.recordToken(answer.sender(), token);
+      }
+    }
+    witness.recordFloor(floor);
+    onFloor.accept(floor);
+  }
+
+  private void processAnswer(Answer answer) {
+    long token = witness.getOwnToken();
+    if (witness.findFloor() != null && answer.tokens().getOrDefault(self, token) != token) {
+      witness.invalidate(); // This id has run with another disk since.
+      peers.forEach(Peer::disconnect);
+      return;
+    }
+    if (configuration.position().isLogBehind(answer.position())
+        && listClusterIds().distinct().count() <= 1) {
+      configuration = new Configuration(answer.position(), answer.members());
+      updatePeers();
+    }
+    finishIfDecided();
+  }
+
+  private void updatePeers() {
+    var missing = new TreeMap<>(getMembers());
+    missing.remove(self);
+    for (Peer peer : List.copyOf(peers)) {
+      Address address = missing.get(peer.node);
+      if (address != null && (peer.answer != null || address.equals(peer.address))) {
+        missing.remove(peer.node);
+      } else {
+        peer.disconnect();
+        peers.remove(peer);
+      }
+    }
+    missing.forEach(
+        (node, address) -> {
+          peers.add(new Peer(node, address));
+          peers.getLast().sendQuery();
+        });
+  }
+
+  /** Before the first entry, members with different lists could each elect a leader. */
+  private @Nullable Answer findBootstrapConflict() {
+    return RaftPosition.INITIAL.isLogBehind(configuration.position())
+        ? null
+        : listAnswers().stream()
+            .filter(answer -> !answer.members().keySet().equals(getMembers().keySet()))
+            .findFirst()
+            .orElse(null);
+  }
+
+  private long countConfirmations(List<Answer> answers) {
+    Long token = witness.getOwnToken();
+    return answers.stream().filter(answer -> token.equals(answer.tokens().get(self))).count();
+  }
+
+  private boolean isMember() {
+    return getMembers().containsKey(self);
   }
 
   /** The leader must be among them: it alone has every entry that this member acknowledged. */
@@ -114,7 +211,7 @@ final class PeerProbe implements AutoCloseable {
   }
 
   private boolean isQuorum(long memberCount) {
-    return 2 * memberCount > peers.size() + 1;
+    return 2 * memberCount > getMembers().size();
   }
 
   private List<Answer> listAnswers() {
@@ -146,6 +243,9 @@ final class PeerProbe implements AutoCloseable {
       }
       if (connection == null) {
         connection = network.connect(address, ProbeMessage.PROTOCOL, loop, this);
+        if (witness.findFloor() == null) {
+          connection.send(new ProbeMessage.RegisterToken(self, witness.getOwnToken()));
+        }
       }
       connection.send(new ProbeMessage.Query());
     }
@@ -166,7 +266,7 @@ final class PeerProbe implements AutoCloseable {
           && latest.sender().equals(node)) {
         answer = latest;
         silentPollCount = 0;
-        finishIfDecided();
+        processAnswer(latest);
       }
     }
 

@@ -62,7 +62,7 @@ final class RaftDirectory {
     } catch (FileSystemException | FileNotFoundException inaccessible) {
       throw inaccessible;
     } catch (IOException corruption) {
-      if (config.peers().size() == 1) {
+      if (config.coordinators().getAddresses().size() == 1) {
         throw corruption;
       }
       Path target = Path.of(directory + ".corrupt");

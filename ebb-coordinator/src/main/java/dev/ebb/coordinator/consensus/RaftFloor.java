@@ -22,11 +22,9 @@ final class RaftFloor {
     position = probed;
   }
 
-  /** Ends the member's part in Raft, and returns the position that it had. */
-  @Nullable RaftPosition revokePosition() {
-    RaftPosition revoked = position;
+  /** Ends the member's part in Raft. */
+  void revokePosition() {
     position = null;
-    return revoked;
   }
 
   /** Throws if the member must neither serve nor send {@code request}. */

@@ -2,12 +2,10 @@ package dev.ebb.coordinator.consensus;
 
 import dev.ebb.cluster.Address;
 import dev.ebb.cluster.NodeId;
+import dev.ebb.cluster.control.CoordinatorList;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.RaftConfigKeys;
@@ -26,26 +24,24 @@ import org.apache.ratis.util.TimeDuration;
 /**
  * The settings of one Raft member.
  *
- * @param peers the addresses of every coordinator, {@code self} included
+ * @param coordinators the first members of a new group. Its addresses precede those in the log.
+ * @param memoryDirectory a memory file system, for the {@link WitnessFile}
  * @param snapshotIntervalEntries the number of log entries between two snapshots
  */
 public record RatisConfig(
-    NodeId self, Map<NodeId, Address> peers, Path directory, int snapshotIntervalEntries) {
+    NodeId self,
+    CoordinatorList coordinators,
+    Path directory,
+    Path memoryDirectory,
+    int snapshotIntervalEntries) {
   static final RaftGroupId GROUP_ID =
       RaftGroupId.valueOf(UUID.fromString("ebb00000-0000-4000-8000-000000000001"));
 
   /** Ratis refuses a larger entry, and its leader then steps down. */
   static final int MAX_ENTRY_BYTES = 2 << 20;
 
-  public RatisConfig {
-    if (!peers.containsKey(self)) {
-      throw new IllegalArgumentException("peers " + peers + " does not contain " + self);
-    }
-    peers = Map.copyOf(peers);
-  }
-
-  public RatisConfig(NodeId self, Map<NodeId, Address> peers, Path directory) {
-    this(self, peers, directory, 2048);
+  public RatisConfig(NodeId self, CoordinatorList coordinators, Path directory) {
+    this(self, coordinators, directory, Path.of("/dev/shm"), 2048);
   }
 
   static RaftPeerId toPeerId(NodeId node) {
@@ -56,23 +52,25 @@ public record RatisConfig(
     return new NodeId(Integer.parseInt(peer.toString()));
   }
 
-  SortedMap<NodeId, Address> getOtherNodeAddresses() {
-    var addresses = new TreeMap<>(peers);
-    addresses.remove(self);
-    return addresses;
+  static List<RaftPeer> toPeers(Map<NodeId, Address> members) {
+    return members.entrySet().stream()
+        .map(
+            member ->
+                RaftPeer.newBuilder()
+                    .setId(toPeerId(member.getKey()))
+                    .setAddress(member.getValue().toString())
+                    .build())
+        .toList();
+  }
+
+  Address resolveAddress(RaftPeer peer) {
+    return coordinators
+        .getAddresses()
+        .getOrDefault(toNodeId(peer.getId()), Address.parse(peer.getAddress()));
   }
 
   RaftGroup createGroup() {
-    var group = new ArrayList<RaftPeer>();
-    new TreeMap<>(peers)
-        .forEach(
-            (node, peer) ->
-                group.add(
-                    RaftPeer.newBuilder()
-                        .setId(toPeerId(node))
-                        .setAddress(peer.toString())
-                        .build()));
-    return RaftGroup.valueOf(GROUP_ID, group);
+    return RaftGroup.valueOf(GROUP_ID, toPeers(coordinators.getAddresses()));
   }
 
   RaftProperties createProperties() {

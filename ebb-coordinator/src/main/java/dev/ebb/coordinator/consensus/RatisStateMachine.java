@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.apache.ratis.io.MD5Hash;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftGroupMemberId;
@@ -40,6 +41,7 @@ import org.jspecify.annotations.Nullable;
 final class RatisStateMachine extends BaseStateMachine {
   private final EventLoop loop;
   private final Consensus.Replica replica;
+  private final LocalWitness witness;
   private final Runnable onRoleChanged;
   private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
   private final CompletableFuture<Void> detached = new CompletableFuture<>();
@@ -48,9 +50,11 @@ final class RatisStateMachine extends BaseStateMachine {
   private volatile @Nullable Throwable logFailure;
   private volatile @Nullable IOException snapshotFailure;
 
-  RatisStateMachine(EventLoop loop, Consensus.Replica replica, Runnable onRoleChanged) {
+  RatisStateMachine(
+      EventLoop loop, Consensus.Replica replica, LocalWitness witness, Runnable onRoleChanged) {
     this.loop = loop;
     this.replica = replica;
+    this.witness = witness;
     this.onRoleChanged = onRoleChanged;
   }
 
@@ -121,6 +125,8 @@ final class RatisStateMachine extends BaseStateMachine {
   @Override
   public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
     LogEntryProto logEntry = transaction.getLogEntry();
+    // A leader counts its own copy toward a commit, without a message.
+    witness.recordPosition(new RaftPosition(logEntry.getTerm(), TermIndex.valueOf(logEntry)));
     byte[] entry = logEntry.getStateMachineLogEntry().getLogData().toByteArray();
     Optional<byte[]> result = callOnLoop(() -> replica.apply(entry));
     updateLastAppliedTermIndex(logEntry.getTerm(), logEntry.getIndex());
@@ -169,6 +175,12 @@ final class RatisStateMachine extends BaseStateMachine {
 
   @Override
   public void notifyLeaderChanged(RaftGroupMemberId member, @Nullable RaftPeerId leader) {
+    onRoleChanged.run();
+  }
+
+  @Override
+  public void notifyConfigurationChanged(
+      long term, long index, RaftConfigurationProto configuration) {
     onRoleChanged.run();
   }
 

@@ -9,7 +9,6 @@ import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.ObjectStore;
 import dev.ebb.cluster.metadata.Command;
 import dev.ebb.cluster.metadata.HistoryPosition;
-import dev.ebb.cluster.metadata.Member;
 import dev.ebb.coordinator.state.ClusterState;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -39,7 +38,7 @@ public final class HistoryVerifier implements AutoCloseable {
   private final ClusterState state;
   private final MetadataClient metadata;
   private final PositionStore store;
-  private final int coordinatorCount;
+  private final Set<NodeId> coordinators;
   private final Runnable onChanged;
   private final Command.BeginTerm beginTerm;
   private final Cancellable timer;
@@ -68,13 +67,13 @@ public final class HistoryVerifier implements AutoCloseable {
       ClusterState state,
       MetadataClient metadata,
       ObjectStore objectStore,
-      int coordinatorCount,
+      Set<NodeId> coordinators,
       Runnable onChanged) {
     this.loop = loop;
     this.state = state;
     this.metadata = metadata;
     this.store = new PositionStore(objectStore);
-    this.coordinatorCount = coordinatorCount;
+    this.coordinators = coordinators;
     this.onChanged = onChanged;
     beginTerm = new Command.BeginTerm(loop.getRandom().nextLong());
     var _ = metadata.submit(beginTerm);
@@ -90,7 +89,7 @@ public final class HistoryVerifier implements AutoCloseable {
   public boolean mayServe() {
     return conflict == null
         && isTermBegun()
-        && (hasWitnessInStore || 2 * unrestartedCoordinators.size() > coordinatorCount);
+        && (hasWitnessInStore || 2 * unrestartedCoordinators.size() > coordinators.size());
   }
 
   /** Returns why the leader does not serve, if it does not. */
@@ -112,8 +111,7 @@ public final class HistoryVerifier implements AutoCloseable {
     if (state.getDeployment() == null || seen.clusterId().equals(state.getClusterId())) {
       verifyPosition(node.node().toString(), seen);
     }
-    Member member = metadata.findLiveMember(node);
-    if (member != null && member.descriptor().isCoordinator()) {
+    if (metadata.findLiveMember(node) != null && coordinators.contains(node.node())) {
       unrestartedCoordinators.add(node.node());
     }
   }

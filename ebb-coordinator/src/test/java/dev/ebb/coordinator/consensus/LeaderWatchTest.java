@@ -7,6 +7,7 @@ import dev.ebb.simulation.Machine;
 import dev.ebb.simulation.Simulation;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class LeaderWatchTest {
@@ -16,7 +17,9 @@ class LeaderWatchTest {
 
   @Test
   void reportsAnExitButNeitherAResetNorAPause() {
-    var answer = new ProbeMessage.Answer(new NodeId(1), null, RaftPosition.INITIAL, true, true);
+    var answer =
+        new ProbeMessage.Answer(
+            new NodeId(1), null, RaftPosition.INITIAL, Map.of(), Map.of(), true, true);
     leader
         .getNetwork()
         .listen(

@@ -19,6 +19,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -31,7 +32,14 @@ import org.junit.jupiter.api.io.TempDir;
 /** Sends bad input to the members of a real Raft group. */
 class MalformedMessageTest {
   private static final ProbeMessage ANSWER =
-      new ProbeMessage.Answer(new NodeId(1), "cluster", new RaftPosition(3, 2, 900), true, false);
+      new ProbeMessage.Answer(
+          new NodeId(1),
+          "cluster",
+          new RaftPosition(3, 2, 900),
+          Map.of(new NodeId(1), new Address("host", 1)),
+          Map.of(new NodeId(1), 7L),
+          true,
+          false);
 
   private final Fuzzer fuzzer = new Fuzzer();
 

@@ -15,14 +15,21 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The probe of member 0, in a group of five. */
 class PeerProbeTest {
+  private static final NodeId SELF = new NodeId(0);
+  private static final long TOKEN = 7;
   private static final String CLUSTER_ID = "ours";
   private static final RaftPosition POSITION = new RaftPosition(3, 3, 20);
 
   private final Simulation simulation = new Simulation(1);
   private final Map<NodeId, Machine> machines = new TreeMap<>();
+  private final Map<NodeId, Address> addresses = new TreeMap<>();
+  private final Map<Integer, Long> tokensByPeer = new TreeMap<>();
+  private WitnessFile.Content witnessContent = WitnessFile.Content.EMPTY;
   private final List<RaftPosition> floors = new ArrayList<>();
 
   @Test
@@ -86,25 +93,77 @@ class PeerProbeTest {
         .hasStackTraceContaining("the cluster id is not ours");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "10, 7, 7, true",
+    // The disk is older than the witness.
+    "11, 7, 7, false",
+    // The id has run elsewhere since.
+    "10, 8, 7, false",
+    // Only a minority knows the token.
+    "10, , 7, false"
+  })
+  void needsOnlyAMajorityIfItsWitnessConfirmsItsDisk(
+      long witnessedIndex, Long firstToken, long secondToken, boolean isConfirmed) {
+    var witnessed = new RaftPosition(3, 2, witnessedIndex);
+    witnessContent = new WitnessFile.Content(witnessed, Map.of(SELF, TOKEN));
+    tokensByPeer.compute(1, (_, _) -> firstToken);
+    tokensByPeer.put(2, secondToken);
+    startProbe(CLUSTER_ID);
+    IntStream.of(1, 2).forEach(id -> startPeer(id, CLUSTER_ID, POSITION, true, false));
+    simulation.runFor(Duration.ofSeconds(20));
+    assertThat(floors).isEqualTo(isConfirmed ? List.of(witnessed) : List.of());
+  }
+
+  @Test
+  void queriesTheMembersOfTheMostCurrentLog() {
+    PeerProbe probe = startProbe(CLUSTER_ID);
+    addresses.put(new NodeId(9), addresses.remove(new NodeId(4)));
+    IntStream.of(1, 2, 3).forEach(id -> startPeer(id, CLUSTER_ID, POSITION, false, false));
+    simulation.runFor(Duration.ofSeconds(20));
+    assertThat(floors).isEmpty();
+    assertThat(probe.describeWait()).endsWith("no answer from [node-9]");
+  }
+
   private PeerProbe startProbe(String clusterId) {
-    var addresses = new TreeMap<NodeId, Address>();
+
     for (int id = 1; id <= 4; id++) {
       Machine machine = simulation.addMachine("node" + id);
       machines.put(new NodeId(id), machine);
       addresses.put(new NodeId(id), machine.getNetwork().getAddress());
     }
     Machine self = simulation.addMachine("node0");
+    addresses.put(SELF, self.getNetwork().getAddress());
+    var stored = new PeerProbe.Configuration(new RaftPosition(2, 2, 10), new TreeMap<>(addresses));
+    var witness = new LocalWitness(SELF, witnessContent, _ -> {}, simulation.getRandom());
     return new PeerProbe(
-        self.getLoop(), self.getNetwork(), addresses, new TestIdentity(clusterId), floors::add);
+        self.getLoop(),
+        self.getNetwork(),
+        SELF,
+        stored,
+        witness,
+        new TestIdentity(clusterId),
+        floors::add);
   }
 
   private void startPeer(
       int id, String clusterId, RaftPosition position, boolean isVoter, boolean isLeader) {
     Machine machine = machines.get(new NodeId(id));
-    var answer = new Answer(new NodeId(id), clusterId, position, isVoter, isLeader);
     machine
         .getNetwork()
         .listen(
-            ProbeMessage.PROTOCOL, machine.getLoop(), (connection, _) -> connection.send(answer));
+            ProbeMessage.PROTOCOL,
+            machine.getLoop(),
+            (connection, message) -> {
+              if (message instanceof ProbeMessage.RegisterToken registration) {
+                tokensByPeer.put(id, registration.token());
+              } else {
+                Map<NodeId, Long> tokens =
+                    tokensByPeer.containsKey(id) ? Map.of(SELF, tokensByPeer.get(id)) : Map.of();
+                connection.send(
+                    new Answer(
+                        new NodeId(id), clusterId, position, addresses, tokens, isVoter, isLeader));
+              }
+            });
   }
 }

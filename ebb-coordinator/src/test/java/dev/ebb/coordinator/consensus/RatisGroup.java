@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import dev.ebb.cluster.Address;
 import dev.ebb.cluster.NodeId;
+import dev.ebb.cluster.control.CoordinatorList;
 import dev.ebb.cluster.security.NodeCredentials;
 import dev.ebb.cluster.system.NettyEventLoop;
 import dev.ebb.cluster.system.NettyNetwork;
@@ -14,7 +15,6 @@ import java.net.ServerSocket;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -37,15 +37,27 @@ final class RatisGroup implements AutoCloseable {
 
   RatisGroup(Path directory) throws IOException {
     this.directory = directory;
-    var ports = new LinkedHashSet<Integer>();
-    while (ports.size() < 3) {
+    while (addresses.size() < 3) {
+      allocateNode();
+    }
+  }
+
+  /** Adds an address to the list with which peers start. */
+  NodeId allocateNode() throws IOException {
+    var node = new NodeId(addresses.size());
+    while (!addresses.containsKey(node)) {
       try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-        ports.add(socket.getLocalPort());
+        var address = new Address(HOST, socket.getLocalPort());
+        if (!addresses.containsValue(address)) {
+          addresses.put(node, address);
+        }
       }
     }
-    while (!ports.isEmpty()) {
-      addresses.put(new NodeId(addresses.size()), new Address(HOST, ports.removeFirst()));
-    }
+    return node;
+  }
+
+  Path getMemoryDirectory(NodeId node) {
+    return directory.resolve(node + "-memory");
   }
 
   static ConditionFactory createWait() {
@@ -134,7 +146,12 @@ final class RatisGroup implements AutoCloseable {
           new RatisConsensus(
               loop,
               new NettyNetwork(loop, addresses.get(node), HOST, NodeCredentials.NONE),
-              new RatisConfig(node, addresses, getDirectory(node), SNAPSHOT_INTERVAL_ENTRIES),
+              new RatisConfig(
+                  node,
+                  new CoordinatorList(addresses),
+                  getDirectory(node),
+                  getMemoryDirectory(node),
+                  SNAPSHOT_INTERVAL_ENTRIES),
               new TestIdentity(null));
     }
 

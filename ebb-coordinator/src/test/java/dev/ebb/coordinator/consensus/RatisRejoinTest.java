@@ -118,6 +118,43 @@ class RatisRejoinTest {
     group.waitForAllPeers(entryCount + 1);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsTheQuorumThroughRestartsWhileAMemberIsDown(boolean isLeaderRestarted)
+      throws IOException {
+    group.stopPeer(group.listFollowers().getFirst());
+    for (int count = 4; count <= 5; count++) {
+      NodeId restarted =
+          isLeaderRestarted ? group.waitForLeader().node : group.listFollowers().getFirst();
+      group.stopPeer(restarted);
+      group.startPeer(restarted);
+      group.commitThrough(count, 8);
+      group.waitForAllPeers(count);
+    }
+  }
+
+  @Test
+  void waitsForAllMembersAfterAReboot() throws IOException {
+    NodeId absent = group.listFollowers().getFirst();
+    NodeId rebooted = group.listFollowers().getLast();
+    group.stopPeer(absent);
+    group.stopPeer(rebooted);
+    FileUtils.deleteFully(group.getMemoryDirectory(rebooted));
+
+    group.startPeer(rebooted);
+
+    RatisGroup.createWait()
+        .during(OBSERVATION_PERIOD)
+        .until(
+            () ->
+                group
+                    .peers
+                    .get(rebooted)
+                    .describeWait()
+                    .orElse("")
+                    .endsWith("no answer from [" + absent + "]"));
+  }
+
   private void restoreBackup(NodeId node) throws IOException {
     FileUtils.deleteFully(group.getDirectory(node));
     copyFiles(backupDirectory, group.getDirectory(node));

@@ -4,13 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
+import dev.ebb.cluster.Address;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.io.Disk;
 import dev.ebb.cluster.io.DiskFile;
 import dev.ebb.cluster.io.EventLoop;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Map;
 import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -25,13 +29,15 @@ public final class SingleNodeConsensus implements Consensus {
 
   private final EventLoop loop;
   private final NodeId self;
+  private final Address address;
   private final Disk disk;
   private @Nullable Replica replica;
 
   /** The latest entry, and the state before it. */
   record Commit(byte[] snapshot, byte[] entry) {}
 
-  public SingleNodeConsensus(EventLoop loop, NodeId self, Disk disk) {
+  public SingleNodeConsensus(EventLoop loop, NodeId self, Address address, Disk disk) {
+    this.address = address;
     this.loop = loop;
     this.self = self;
     this.disk = disk;
@@ -73,8 +79,8 @@ public final class SingleNodeConsensus implements Consensus {
   }
 
   @Override
-  public int getMemberCount() {
-    return 1;
+  public SortedMap<NodeId, Address> getMembers() {
+    return new TreeMap<>(Map.of(self, address));
   }
 
   @Override

@@ -4,6 +4,7 @@ import dev.ebb.api.Pipeline;
 import dev.ebb.cluster.Address;
 import dev.ebb.cluster.catalog.CatalogChange;
 import dev.ebb.cluster.control.CoordinatorClient;
+import dev.ebb.cluster.control.CoordinatorList;
 import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.Network;
@@ -18,7 +19,6 @@ import dev.ebb.runtime.operator.RedriveHeader;
 import dev.ebb.worker.ownership.CutService;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
@@ -45,7 +45,7 @@ public final class TopicClient {
 
   private final EventLoop loop;
   private final Network network;
-  private final List<Address> coordinators;
+  private final CoordinatorList coordinators;
   private final WorkerConnections connections;
   private final BackupRequests backupRequests;
   private volatile List<Address> workers = List.of();
@@ -53,10 +53,10 @@ public final class TopicClient {
   private volatile @Nullable Address preferredWorker;
   private volatile @Nullable CachedLayout cachedLayout;
 
-  public TopicClient(EventLoop loop, Network network, Collection<Address> coordinators) {
+  public TopicClient(EventLoop loop, Network network, CoordinatorList coordinators) {
     this.loop = loop;
     this.network = network;
-    this.coordinators = List.copyOf(coordinators);
+    this.coordinators = coordinators;
     connections = new WorkerConnections(loop, network);
     backupRequests = new BackupRequests(loop, network, () -> fetchWorkers(Member::isRunning));
   }

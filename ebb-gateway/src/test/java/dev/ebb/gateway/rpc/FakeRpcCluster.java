@@ -7,6 +7,7 @@ import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.catalog.TopicSettings;
 import dev.ebb.cluster.control.ControlMessage;
+import dev.ebb.cluster.control.CoordinatorList;
 import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.Connection;
 import dev.ebb.cluster.io.Receiver;
@@ -21,6 +22,7 @@ import dev.ebb.gateway.rpc.RpcMessage.Body;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.UnaryOperator;
@@ -35,7 +37,9 @@ final class FakeRpcCluster implements AutoCloseable {
       new NettyNetwork(loop, new Address("127.0.0.1", 0), "127.0.0.1", NodeCredentials.NONE);
   private final CompletableFuture<Void> firstLayoutRequest = new CompletableFuture<>();
   private final Cancellable coordinator;
-  private final TopicClient client = new TopicClient(loop, network, List.of(network.getAddress()));
+  private final TopicClient client =
+      new TopicClient(
+          loop, network, new CoordinatorList(Map.of(new NodeId(1), network.getAddress())));
   private volatile Member.Status workerStatus = Member.Status.ACTIVE;
 
   FakeRpcCluster(int partitionCount, UnaryOperator<Body> worker) throws IOException {

@@ -1,5 +1,6 @@
 package dev.ebb.simulated.cluster;
 
+import dev.ebb.cluster.Address;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.coordinator.consensus.Consensus;
@@ -15,6 +16,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,16 +35,17 @@ final class ConsensusGroup {
   private static final int MEAN_TIMEOUT_TICKS = 6;
 
   private final Simulation simulation;
-  private final int memberCount;
+  private final Supplier<SortedMap<NodeId, Address>> addresses;
   private final List<byte[]> log = new ArrayList<>();
   private final SortedMap<NodeId, GroupMember> runningMembers = new TreeMap<>();
   private @Nullable GroupMember leader;
   private long term;
   private Consensus.@Nullable Replica latestReplica;
 
-  ConsensusGroup(Simulation simulation, EventLoop loop, int memberCount) {
+  ConsensusGroup(
+      Simulation simulation, EventLoop loop, Supplier<SortedMap<NodeId, Address>> addresses) {
     this.simulation = simulation;
-    this.memberCount = memberCount;
+    this.addresses = addresses;
     loop.schedulePeriodically(TICK, this::tick);
   }
 
@@ -136,8 +139,8 @@ final class ConsensusGroup {
     }
 
     @Override
-    public int getMemberCount() {
-      return memberCount;
+    public SortedMap<NodeId, Address> getMembers() {
+      return addresses.get();
     }
 
     @Override
@@ -146,7 +149,8 @@ final class ConsensusGroup {
     }
 
     boolean hasQuorum() {
-      return 2 * runningMembers.values().stream().filter(this::canReach).count() > memberCount;
+      return 2 * runningMembers.values().stream().filter(this::canReach).count()
+          > addresses.get().size();
     }
 
     boolean isCurrent() {

@@ -22,6 +22,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.function.BooleanSupplier;
@@ -63,7 +65,7 @@ public final class SimulatedCluster {
     this.simulation = simulation;
     this.config = config;
     loop = simulation.addMachine("test").getLoop();
-    consensusGroup = new ConsensusGroup(simulation, loop, config.coordinatorCount());
+    consensusGroup = new ConsensusGroup(simulation, loop, this::listCoordinatorAddresses);
     this.jars = jars;
     this.seed = seed;
     int firstWorker = config.areCoordinatorsWorkers() ? 0 : config.coordinatorCount();
@@ -245,10 +247,11 @@ public final class SimulatedCluster {
     return jars.loadPipeline(deployment, 1);
   }
 
-  List<Address> listCoordinatorAddresses() {
-    return listNodes(SimulatedNode::isCoordinator).stream()
-        .map(node -> node.getMachine().getNetwork().getAddress())
-        .toList();
+  SortedMap<NodeId, Address> listCoordinatorAddresses() {
+    var addresses = new TreeMap<NodeId, Address>();
+    listNodes(SimulatedNode::isCoordinator)
+        .forEach(node -> addresses.put(node.getId(), node.getMachine().getNetwork().getAddress()));
+    return addresses;
   }
 
   private Deployment getDeployment() {

@@ -9,6 +9,7 @@ import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.control.ControlPlane;
 import dev.ebb.cluster.control.CoordinatorClient;
+import dev.ebb.cluster.control.CoordinatorList;
 import dev.ebb.cluster.control.CpuTime;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.Network;
@@ -193,7 +194,7 @@ public final class SimulatedNode {
         CoordinatorClient.join(
             loop,
             network,
-            cluster.listCoordinatorAddresses(),
+            new CoordinatorList(cluster.listCoordinatorAddresses()),
             createDescriptor(incarnation),
             !isCoordinator),
         control -> {

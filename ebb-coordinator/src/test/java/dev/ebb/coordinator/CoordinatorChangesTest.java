@@ -1,0 +1,55 @@
+package dev.ebb.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.ebb.cluster.NodeId;
+import dev.ebb.cluster.control.CoordinatorClient;
+import dev.ebb.cluster.control.CoordinatorList;
+import dev.ebb.simulation.Machine;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class CoordinatorChangesTest {
+  private final TestCluster cluster = new TestCluster(1, 2, false);
+
+  @BeforeEach
+  void waitForStart() {
+    cluster.waitForWorkers(2);
+  }
+
+  @Test
+  void refusesARemovalThatLeavesNoRunningMajority() {
+    cluster.stopNode(2);
+    cluster.runForMillis(10_000);
+
+    assertThatThrownBy(() -> changeCoordinator(1, true)).hasStackTraceContaining("no majority");
+    changeCoordinator(2, true);
+    assertThat(cluster.simulation.await(cluster.getCoordinator(0).listCoordinators()))
+        .map(CoordinatorStatus::state)
+        .containsExactly("leader", "follower");
+  }
+
+  @Test
+  void refusesToAddANodeWithoutTheRole() {
+    assertThatThrownBy(() -> changeCoordinator(3, false))
+        .hasStackTraceContaining("--roles coordinator");
+  }
+
+  @Test
+  void findsALeaderThatIsNotInTheConfiguredList() {
+    cluster.electLeader(2);
+    var coordinators = new CoordinatorList(cluster.listAddresses().headMap(new NodeId(1)));
+    Machine machine = cluster.getMachine(10);
+
+    cluster.simulation.await(
+        CoordinatorClient.fetchView(machine.getLoop(), machine.getNetwork(), coordinators));
+
+    assertThat(coordinators.getAddresses()).isEqualTo(cluster.listAddresses());
+  }
+
+  private void changeCoordinator(int id, boolean isRemoved) {
+    cluster.simulation.await(
+        cluster.getCoordinator(0).changeCoordinator(new NodeId(id), isRemoved));
+  }
+}
