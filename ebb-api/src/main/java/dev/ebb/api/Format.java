@@ -6,6 +6,7 @@ import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.DecodingException;
 import dev.ebb.api.codec.Encoder;
+import dev.ebb.api.codec.ForwardingCodec;
 import dev.ebb.api.codec.Lazy;
 import dev.ebb.api.codec.Schema;
 import dev.ebb.api.compat.LegacyForm;
@@ -21,8 +22,9 @@ import org.jspecify.annotations.Nullable;
  * The form of a whole message value, as other programs write and read it. A format is also a codec,
  * for records between stages and in state.
  */
-public final class Format<T> implements Codec<T> {
-  public static final Format<Bytes> BYTES = of(Bytes::toByteArray, Bytes::wrap);
+public final class Format<T> implements ForwardingCodec<T> {
+  public static final Format<Bytes> BYTES =
+      of(Bytes::toByteArray, Bytes::wrap).withScalarSchema(Schema.Scalar.BYTES);
 
   /** Text in UTF-8. An unpaired surrogate is kept between stages, but rejected in a message. */
   public static final Format<String> TEXT =
@@ -30,7 +32,8 @@ public final class Format<T> implements Codec<T> {
               text -> Bytes.encodeUtf8Exact(text).array(),
               bytes ->
                   StandardCharsets.UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString())
-          .withCodec(Codecs.STRING, Map.of());
+          .withCodec(Codecs.STRING)
+          .withScalarSchema(Schema.Scalar.STRING);
 
   /** Reads a value from all of {@code bytes}. */
   @FunctionalInterface
@@ -49,24 +52,39 @@ public final class Format<T> implements Codec<T> {
     public T decode(Decoder decoder) {
       return parser.apply(decoder.readBytes());
     }
+
+    @Override
+    public Schema getSchema() {
+      return new Schema.Document(Map.of());
+    }
+  }
+
+  private record DescribedCodec<T>(Codec<T> codec, Supplier<Schema> schema)
+      implements ForwardingCodec<T> {
+    @Override
+    public Codec<T> getTarget() {
+      return codec;
+    }
+
+    @Override
+    public Schema getSchema() {
+      return schema.get();
+    }
   }
 
   private final Function<T, byte[]> serializer;
   private final Function<Bytes, T> parser;
   private final Codec<T> codec;
-  private final Schema schema;
   private final @Nullable Supplier<Codec<T>> legacyCodec;
 
   private Format(
       Function<T, byte[]> serializer,
       Function<Bytes, T> parser,
       Codec<T> codec,
-      Schema schema,
       @Nullable Supplier<Codec<T>> legacyCodec) {
     this.serializer = serializer;
     this.parser = parser;
     this.codec = codec;
-    this.schema = schema;
     this.legacyCodec = legacyCodec;
   }
 
@@ -80,12 +98,7 @@ public final class Format<T> implements Codec<T> {
 
   /** Like {@link #of}, but {@code parser} gets a view of the value, which saves a copy. */
   public static <T> Format<T> ofSlices(Function<T, byte[]> serializer, Function<Bytes, T> parser) {
-    return new Format<>(
-        serializer,
-        parser,
-        new DelimitedCodec<>(serializer, parser),
-        new Schema.Document(Map.of()),
-        null);
+    return new Format<>(serializer, parser, new DelimitedCodec<>(serializer, parser), null);
   }
 
   /**
@@ -100,14 +113,15 @@ public final class Format<T> implements Codec<T> {
 
   /** Like {@link #withStoredForm(Parser, Map)}, but also writes with {@code storedFormat}. */
   public Format<T> withStoredForm(Format<T> storedFormat, Map<String, String> fieldTypes) {
-    return withCodec(storedFormat.codec, fieldTypes);
+    var schema = new Schema.Document(Map.copyOf(fieldTypes));
+    return withCodec(new DescribedCodec<>(storedFormat.codec, () -> schema));
   }
 
   /**
    * Returns a format with the same messages, whose state, keys and handoffs use {@code newCodec}.
    */
   public Format<T> withCodec(Codec<T> newCodec) {
-    return new Format<>(serializer, parser, newCodec, newCodec.getSchema(), legacyCodec);
+    return new Format<>(serializer, parser, newCodec, legacyCodec);
   }
 
   /**
@@ -115,7 +129,7 @@ public final class Format<T> implements Codec<T> {
    * its first use. Pipelines have no use for this method.
    */
   public Format<T> withLegacyCodec(Supplier<Codec<T>> factory) {
-    return new Format<>(serializer, parser, codec, schema, new Lazy<>(factory));
+    return new Format<>(serializer, parser, codec, new Lazy<>(factory));
   }
 
   /**
@@ -141,27 +155,14 @@ public final class Format<T> implements Codec<T> {
   }
 
   @Override
-  public void encode(T value, Encoder encoder) {
-    selectCodec().encode(value, encoder);
-  }
-
-  @Override
-  public T decode(Decoder decoder) {
-    return selectCodec().decode(decoder);
-  }
-
-  @Override
-  public Schema getSchema() {
-    return legacyCodec != null && LegacyForm.isActive() ? legacyCodec.get().getSchema() : schema;
-  }
-
-  private Codec<T> selectCodec() {
+  public Codec<T> getTarget() {
     return legacyCodec != null && LegacyForm.isActive() ? legacyCodec.get() : codec;
   }
 
-  private Format<T> withCodec(Codec<T> newCodec, Map<String, String> fieldTypes) {
-    return new Format<>(
-        serializer, parser, newCodec, new Schema.Document(Map.copyOf(fieldTypes)), legacyCodec);
+  private Format<T> withScalarSchema(Schema.Scalar scalar) {
+    var legacySchema = new Schema.Document(Map.of());
+    return withCodec(
+        new DescribedCodec<>(codec, () -> LegacyForm.isActive() ? legacySchema : scalar));
   }
 
   private Bytes serialize(T value) {

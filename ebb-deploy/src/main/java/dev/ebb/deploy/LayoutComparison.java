@@ -223,6 +223,9 @@ public final class LayoutComparison {
       compareStateKeys("the key of " + subject, before.earlierKeys(), before.key(), after.key());
     }
     compareHistories(subject, before.values(), after.values());
+    if (stage.kind() == Layout.Kind.COMBINING) {
+      checkRecordClass(subject, before.values(), after.values());
+    }
   }
 
   /** An unattributed state may be an unused constant, or belong to another stage. */
@@ -262,7 +265,14 @@ public final class LayoutComparison {
       addChange(Severity.INCOMPATIBLE, subject + " gains or loses a keyBy");
     }
     compareHistories(subject, before.records(), after.records());
+    checkRecordClass(subject, before.records(), after.records());
     compareSampleKeys(before, after);
+  }
+
+  private void checkRecordClass(String subject, SchemaHistory before, SchemaHistory after) {
+    new SchemaConversion(before.getLatest(), after.getLatest())
+        .findClassReplacement()
+        .ifPresent(change -> addChange(Severity.INCOMPATIBLE, subject + ": " + change));
   }
 
   private void compareSampleKeys(Link before, Link after) {

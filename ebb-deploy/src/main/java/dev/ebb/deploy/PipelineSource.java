@@ -7,6 +7,7 @@ import dev.ebb.cluster.metadata.Layout;
 import dev.ebb.cluster.metadata.ShardCounts;
 import dev.ebb.deploy.compat.FormUpgrade;
 import dev.ebb.runtime.graph.ClassLoaderScope;
+import dev.ebb.runtime.graph.CodecValidator;
 import dev.ebb.runtime.graph.RecordingParameters;
 import dev.ebb.runtime.graph.Topology;
 import dev.ebb.runtime.schema.Change;
@@ -127,6 +128,7 @@ public record PipelineSource(
         var _ = new ClassLoaderScope(classLoader)) {
       Pipeline pipeline = JarLoader.definePipeline(classLoader, pipelineName, recording);
       Layout base = predecessor.layout();
+      CodecValidator.validateStages(pipeline.getStages());
       Topology topology =
           base.callInForm(
               base.version(),

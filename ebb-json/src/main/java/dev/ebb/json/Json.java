@@ -3,6 +3,7 @@ package dev.ebb.json;
 import dev.ebb.api.Format;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
+import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.json.compat.LegacyJson;
 import dev.ebb.json.jackson.Binding;
@@ -12,6 +13,7 @@ import dev.ebb.json.jackson.ExactValues;
 import dev.ebb.json.jackson.TimePatterns;
 import dev.ebb.json.jackson.Union;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -28,7 +30,10 @@ import tools.jackson.databind.introspect.AnnotatedMember;
 import tools.jackson.databind.introspect.JacksonAnnotationIntrospector;
 import tools.jackson.databind.json.JsonMapper;
 
-/** Formats that bind JSON to records and other classes, with Jackson. */
+/**
+ * Formats that bind JSON messages to records and other classes, with Jackson. In state, keys and
+ * handoffs, they store each value's fields, as {@link Codecs#ofFields} does.
+ */
 public final class Json {
   /** An absent primitive would otherwise become 0 or false. */
   private static final class RequiredPrimitives extends JacksonAnnotationIntrospector {
@@ -46,14 +51,19 @@ public final class Json {
    * of another type. It sorts maps, and sets whose order could differ between processes.
    */
   public static <T> Format<T> createFormat(Class<T> type) {
-    return createDefaultFormat(type, null);
+    return createFormat(type, Map.of());
+  }
+
+  /** Like {@link #createFormat(Class)}, but stores the given classes with {@code fieldCodecs}. */
+  public static <T> Format<T> createFormat(Class<T> type, Map<Class<?>, Codec<?>> fieldCodecs) {
+    return createDefaultFormat(type, null, fieldCodecs);
   }
 
   /**
    * Returns a format with the settings of {@code mapper}, but which keeps times and decimals exact.
    */
   public static <T> Format<T> createFormat(Class<T> type, ObjectMapper mapper) {
-    return assembleFormat(type, mapper, mapper, null, /* isUnion= */ false);
+    return assembleFormat(type, mapper, mapper, null, /* isUnion= */ false, Map.of());
   }
 
   /**
@@ -64,7 +74,7 @@ public final class Json {
    */
   public static <T> Format<T> createUnionFormat(
       Class<T> type, String tagName, @Nullable Class<? extends T> untaggedType) {
-    return createDefaultFormat(type, new Union(type, tagName, untaggedType));
+    return createDefaultFormat(type, new Union(type, tagName, untaggedType), Map.of());
   }
 
   /** A shared mapper would cache the classes of every version of a pipeline for good. */
@@ -89,14 +99,16 @@ public final class Json {
     return mapper.rebuild().annotationIntrospector(new RequiredPrimitives()).build();
   }
 
-  private static <T> Format<T> createDefaultFormat(Class<T> type, @Nullable Union union) {
+  private static <T> Format<T> createDefaultFormat(
+      Class<T> type, @Nullable Union union, Map<Class<?>, Codec<?>> fieldCodecs) {
     ObjectMapper mapper = createMapper(union);
     return assembleFormat(
         type,
         mapper,
         requirePrimitives(mapper),
         DirectReaders.findReader(type, union),
-        union != null);
+        union != null,
+        fieldCodecs);
   }
 
   private static <T> Format<T> assembleFormat(
@@ -104,7 +116,8 @@ public final class Json {
       ObjectMapper mapper,
       ObjectMapper messageMapper,
       @Nullable ValueReader directReader,
-      boolean isUnion) {
+      boolean isUnion,
+      Map<Class<?>, Codec<?>> fieldCodecs) {
     var messages =
         new Bindings<>(
             () -> new Binding<>(type, createMessageMapper(type, messageMapper), messageMapper));
@@ -118,7 +131,7 @@ public final class Json {
               return value != null ? value : messages.getCurrent().readValue(json);
             })
         .withLegacyCodec(legacyCodec)
-        .withCodec(legacyCodec.get());
+        .withCodec(Codecs.ofFields(type, new JacksonHints(mapper), fieldCodecs));
   }
 
   private static ObjectMapper createMessageMapper(Class<?> type, ObjectMapper base) {

@@ -28,6 +28,7 @@ import java.util.Set;
 import java.util.TimeZone;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import tools.jackson.core.JsonGenerator;
@@ -43,6 +44,7 @@ import tools.jackson.databind.util.StdConverter;
 
 /** Jackson's annotations in combination with the stored form's tags and exact times. */
 @SuppressWarnings("JavaUtilDate") // Pipelines may use these types.
+@ExtendWith(InLegacyForm.class)
 class AnnotationsTest {
   record Item(String sku, long cents) {}
 

@@ -34,6 +34,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -46,6 +47,7 @@ import tools.jackson.databind.ext.javatime.deser.LocalDateTimeDeserializer;
 import tools.jackson.databind.ext.javatime.ser.LocalDateTimeSerializer;
 
 /** Times whose pattern omits the seconds, in a subtype or with a parser of the pipeline's own. */
+@ExtendWith(InLegacyForm.class)
 class PatternedTimesTest {
   private static final String PATTERN = "yyyy-MM-dd'T'HH:mm";
   private static final LocalDateTime MINUTE = LocalDateTime.parse("2026-03-01T10:20");

@@ -5,12 +5,17 @@ import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.api.codec.Schema;
-import java.lang.reflect.Method;
-import java.lang.reflect.RecordComponent;
+import java.lang.reflect.Field;
+import java.lang.reflect.InaccessibleObjectException;
+import java.lang.reflect.Modifier;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -69,35 +74,62 @@ record CheckedCodec<T>(Codec<T> codec, String description) implements Codec<T> {
     if (left == null || right == null) {
       return false;
     }
-    if (left instanceof List<?> leftList && right instanceof List<?> rightList) {
-      return leftList.size() == rightList.size()
-          && IntStream.range(0, leftList.size())
-              .allMatch(index -> areEquivalent(leftList.get(index), rightList.get(index)));
+    List<?> leftParts = listParts(left);
+    List<?> rightParts = listParts(right);
+    if (leftParts == null || rightParts == null) {
+      return left.getClass() == right.getClass() && !definesEquality(left.getClass());
     }
-    if (left instanceof Map<?, ?> leftMap && right instanceof Map<?, ?> rightMap) {
-      return leftMap.size() == rightMap.size()
-          && leftMap.entrySet().stream()
-              .allMatch(entry -> areEquivalent(entry.getValue(), rightMap.get(entry.getKey())));
+    if (leftParts.size() != rightParts.size()) {
+      return false;
     }
-    return left.getClass() == right.getClass() && haveEquivalentComponents(left, right);
+    if (left instanceof Set || left instanceof Map) {
+      return leftParts.stream()
+          .allMatch(part -> rightParts.stream().anyMatch(other -> areEquivalent(part, other)));
+    }
+    return (left instanceof Collection || left.getClass() == right.getClass())
+        && IntStream.range(0, leftParts.size())
+            .allMatch(index -> areEquivalent(leftParts.get(index), rightParts.get(index)));
   }
 
-  private static boolean haveEquivalentComponents(Object left, Object right) {
-    Class<?> type = left.getClass();
+  /** Returns null if the parts of {@code value} are unknown, or do not decide its equality. */
+  private static @Nullable List<?> listParts(Object value) {
+    return switch (value) {
+      case Collection<?> elements -> new ArrayList<>(elements);
+      case Map<?, ?> map ->
+          map.entrySet().stream()
+              .map(entry -> Arrays.asList(entry.getKey(), entry.getValue()))
+              .toList();
+      case Optional<?> optional -> optional.stream().toList();
+      case Object[] elements -> Arrays.asList(elements);
+      default ->
+          definesEquality(value.getClass()) && !value.getClass().getModule().isNamed()
+              ? listFieldValues(value)
+              : null;
+    };
+  }
+
+  private static @Nullable List<?> listFieldValues(Object value) {
+    var values = new ArrayList<@Nullable Object>();
     try {
-      if (!type.isRecord()) {
-        return !type.isArray()
-            && type.getMethod("equals", Object.class).getDeclaringClass() == Object.class;
-      }
-      for (RecordComponent component : type.getRecordComponents()) {
-        Method accessor = component.getAccessor();
-        accessor.setAccessible(true);
-        if (!areEquivalent(accessor.invoke(left), accessor.invoke(right))) {
-          return false;
+      for (Class<?> type = value.getClass(); type != null; type = type.getSuperclass()) {
+        for (Field field : type.getDeclaredFields()) {
+          if (!Modifier.isStatic(field.getModifiers())) {
+            field.setAccessible(true);
+            values.add(field.get(value));
+          }
         }
       }
-      return true;
-    } catch (ReflectiveOperationException e) {
+      return values;
+    } catch (IllegalAccessException | InaccessibleObjectException _) {
+      return null;
+    }
+  }
+
+  private static boolean definesEquality(Class<?> type) {
+    try {
+      return type.isArray()
+          || type.getMethod("equals", Object.class).getDeclaringClass() != Object.class;
+    } catch (NoSuchMethodException e) {
       throw new ContractViolation("cannot compare instances of " + type.getName(), e);
     }
   }

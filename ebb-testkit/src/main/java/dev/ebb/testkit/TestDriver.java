@@ -9,6 +9,7 @@ import dev.ebb.api.Stage;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.runtime.graph.Chain;
+import dev.ebb.runtime.graph.CodecValidator;
 import dev.ebb.runtime.graph.Edge;
 import dev.ebb.runtime.graph.RecordingParameters;
 import dev.ebb.runtime.graph.Topology;
@@ -221,6 +222,7 @@ public final class TestDriver implements AutoCloseable {
     definition.accept(pipeline, parameters);
     parameters.requireAllRead();
     pipeline.validate();
+    CodecValidator.validateStages(pipeline.getStages());
     List<Stage> stages = new CheckedStages(pipeline.getStages(), forwardsCopies).wrapStages();
     return Topology.createFirst(stages, /* isChainingEnabled= */ true, shardCount);
   }

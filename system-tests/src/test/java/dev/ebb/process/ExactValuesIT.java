@@ -41,7 +41,7 @@ class ExactValuesIT {
                 return new Coded(text.equals("2") ? new Code(text) {} : new Code(text), null);
               }, dev.ebb.json.Json.createFormat(Coded.class))
               .startNewChain()
-              .map("describe", coded -> coded.code().text + " isNull=" + (coded.reference() == null),
+              .map("describe", coded -> coded.code().text + coded.code().getClass().getSimpleName() + " isNull=" + (coded.reference() == null),
                   Format.TEXT)
               .sinkTo("decoded", Format.TEXT::toMessage);
         }
@@ -105,7 +105,7 @@ class ExactValuesIT {
   }
 
   @Test
-  void keepsAtomicReferencesAndRejectsSubclassesWithCustomForms(@TempDir Path clusterDirectory)
+  void keepsAtomicReferencesAndSubclassesWithCustomForms(@TempDir Path clusterDirectory)
       throws Exception {
     PipelineJars.buildJar(clusterDirectory.resolve("codes"), "Codes", CODES_SOURCE);
     Files.write(clusterDirectory.resolve("codes.txt"), List.of("1", "2"));
@@ -114,8 +114,8 @@ class ExactValuesIT {
       cluster.startCluster(0, "--pipeline=codes", "--jar=codes.jar", "--shards=1");
       cluster.runEbb("produce", "codes", "codes.txt", cluster.getUrlOption());
 
-      assertThat(readLines(cluster, "decoded", 1)).containsExactly("1 isNull=true");
-      assertThat(readLines(cluster, "dead-letters", 1)).hasSize(1);
+      assertThat(readLines(cluster, "decoded", 2))
+          .containsExactly("1Code isNull=true", "2 isNull=true");
     } finally {
       cluster.stopProcesses();
     }

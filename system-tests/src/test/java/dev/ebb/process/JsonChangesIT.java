@@ -1,7 +1,9 @@
 package dev.ebb.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
+import dev.ebb.api.compat.LegacyForm;
 import dev.ebb.cluster.metadata.Deployment;
 import dev.ebb.cluster.metadata.ShardCounts;
 import dev.ebb.deploy.ContentStore;
@@ -69,31 +71,49 @@ class JsonChangesIT {
       delimiter = '|',
       textBlock =
           """
-          STAGE_KEY | record T(int a, String b) {} | record T(String b, int a) {} | INCOMPATIBLE | the key of stage 'count'
-          STAGE_KEY | record T(int a) {} | record T(int a, int b) {} | INCOMPATIBLE | from [a] to [a, b]
-          STAGE_KEY | record T(N n) {} record N(int a) {} | record T(N n) {} record N(String a) {} | INCOMPATIBLE | field n.a
-          STAGE_KEY | record T(N n) {} record N(int a) {} | record T(N n) {} record N(@JsonProperty("a") int b) {} | COMPATIBLE |
-          STAGE_KEY | record T(E e) {} enum E {A} | record T(E e) {} enum E {B, A} | COMPATIBLE |
-          MAP_KEY | record T(int a) {} | record T(@JsonProperty("b") int a) {} | INCOMPATIBLE | the key of map state 'map'
-          STATE | record T(int a) {} | record T(@JsonProperty("b") int a) {} | LOSSY | field a is replaced by b
-          STATE | static class T { public int a; } | static class T { public int b; } | LOSSY | field a is replaced by b
-          STATE_PART | record T(List<N> n) {} record N(int a) {} | record T(List<N> n) {} record N(int b) {} | LOSSY | field n.a is replaced
-          HANDOFF | record T(N n) {} record N(int a) {} | record T(N n) {} record N(int b) {} | LOSSY | the handoff from stage 'parse'
-          STATE | record T(N n) {} record N(int a) {} | record T(N n) {} record N(@JsonAlias("a") int b) {} | COMPATIBLE |
-          STATE | record T(N n) {} record N(int a, int b, T t) {} | record T(N n) {} record N(T t, long b, String c) {} | COMPATIBLE |
-          STATE | record T(List<String> a) {} | record T(List<Long> a) {} | LOSSY | from list of String to list of long
-          STATE | record T(E e) {} enum E {A, B} | record T(E e) {} enum E {A} | LOSSY | variant e.B is removed
+          STAGE_KEY | record T(int a, String b) {} | record T(String b, int a) {} | INCOMPATIBLE | the key of stage 'count' | INCOMPATIBLE | the key of stage 'count'
+          STAGE_KEY | record T(int a) {} | record T(int a, int b) {} | INCOMPATIBLE | from [a] to [a, b] | INCOMPATIBLE | field T.b is added
+          STAGE_KEY | record T(N n) {} record N(int a) {} | record T(N n) {} record N(String a) {} | INCOMPATIBLE | field n.a | INCOMPATIBLE | field N.a
+          STAGE_KEY | record T(N n) {} record N(int a) {} | record T(N n) {} record N(@JsonProperty("a") int b) {} | COMPATIBLE | | COMPATIBLE |
+          STAGE_KEY | record T(E e) {} enum E {A} | record T(E e) {} enum E {B, A} | COMPATIBLE | | INCOMPATIBLE | E is reordered
+          MAP_KEY | record T(int a) {} | record T(@JsonProperty("b") int a) {} | INCOMPATIBLE | the key of map state 'map' | COMPATIBLE |
+          STATE | record T(int a) {} | record T(@JsonProperty("b") int a) {} | LOSSY | field a is replaced by b | COMPATIBLE |
+          STATE | static class T { public int a; } | static class T { public int b; } | LOSSY | field a is replaced by b | LOSSY | field T.a is replaced by b
+          STATE_PART | record T(List<N> n) {} record N(int a) {} | record T(List<N> n) {} record N(int b) {} | LOSSY | field n.a is replaced | LOSSY | field N.a is replaced
+          HANDOFF | record T(N n) {} record N(int a) {} | record T(N n) {} record N(int b) {} | LOSSY | the handoff from stage 'parse' | LOSSY | the handoff from stage 'parse'
+          STATE | record T(N n) {} record N(int a) {} | record T(N n) {} record N(@JsonAlias("a") int b) {} | COMPATIBLE | | COMPATIBLE |
+          STATE | record T(N n) {} record N(int b, T t) {} | record T(N n) {} record N(T t, long b, String c) {} | COMPATIBLE | | COMPATIBLE | from int to long
+          STATE | record T(List<String> a) {} | record T(List<Long> a) {} | LOSSY | from list of String to list of long | INCOMPATIBLE | from string to long
+          STATE | record T(E e) {} enum E {A, B} | record T(E e) {} enum E {A} | LOSSY | variant e.B is removed | LOSSY | variant E.B is removed
           STATE | @JsonTypeInfo(use = JsonTypeInfo.Id.NAME) sealed interface T {} record S(int a) implements T {} \
-          | @JsonTypeInfo(use = JsonTypeInfo.Id.NAME) sealed interface T {} record S(int b) implements T {} | LOSSY | S.a is replaced
+          | @JsonTypeInfo(use = JsonTypeInfo.Id.NAME) sealed interface T {} record S(int b) implements T {} | LOSSY | S.a is replaced | LOSSY | S.a is replaced
+          STATE | record T(int amount) {} | record T(long cents) {} | LOSSY | replaced by cents | LOSSY | replaced by cents
           """)
-  void reportsChange(Use use, String before, String after, Severity severity, String text)
+  void reportsChange(
+      Use use,
+      String before,
+      String after,
+      Severity legacySeverity,
+      String legacyText,
+      Severity severity,
+      String text)
       throws IOException {
-    PipelineSource.Draft first =
-        buildSource("first", use, before).draftFirstVersion(ShardCounts.of(2));
-    Deployment current = storeDraft(first);
+    PipelineSource first = buildSource("first", use, before);
+    PipelineSource second = buildSource("second", use, after);
 
-    List<Change> changes =
-        buildSource("second", use, after).draftNextVersion(current, contents::get).changes();
+    assertReport(storeDraft(first.draftFirstVersion(ShardCounts.of(2))), second, severity, text);
+    assertReport(deployInLegacyForm(first), second, legacySeverity, legacyText);
+  }
+
+  private Deployment deployInLegacyForm(PipelineSource source) {
+    return storeDraft(
+        LegacyForm.call(
+            () -> assertDoesNotThrow(() -> source.draftFirstVersion(ShardCounts.of(2)))));
+  }
+
+  private void assertReport(Deployment current, PipelineSource next, Severity severity, String text)
+      throws IOException {
+    List<Change> changes = next.draftNextVersion(current, contents::get).changes();
 
     assertThat(
             changes.stream()
@@ -138,7 +158,7 @@ class JsonChangesIT {
         }
         """
             .formatted(classes));
-    Deployment current = storeDraft(selectClass("Full").draftFirstVersion(ShardCounts.of(2)));
+    Deployment current = deployInLegacyForm(selectClass("Full"));
     current = storeDraft(selectClass("Part").draftNextVersion(current, contents::get));
 
     PipelineSource.Draft rollback = selectClass("Full").draftNextVersion(current, contents::get);

@@ -57,7 +57,7 @@ class UpgradeIT {
           var counted = lines.keyBy(Line::KEY_FIELD, KeyType.STRING).process("count", (line, context) -> {
             var count = context.getState(States.COUNT);
             context.emit(line.key + " " + line.sequence + " " + count.get().value + " " + label);
-            count.set(new Count(VALUES count.get().value + 1));
+            count.set(new Count(VALUES (COUNT_TYPE) (count.get().value + 1)));
           }, Codecs.STRING);
           STAGES
           counted.sinkTo("counted", Format.TEXT::toMessage);
@@ -92,13 +92,13 @@ class UpgradeIT {
     buildJar("old", "String removed,", "\"text\",", "int", "key", "");
     buildJar("rekeyed", "String removed,", "\"text\",", "int", "removed", "");
     buildJar("new", "long added, boolean isNew,", "7, true,", "int", "key", ADDED_STAGES);
-    buildJar("incompatible", "", "", "long", "key", "");
+    buildJar("incompatible", "", "", "char", "key", "");
     String[] oldOptions = listOptions("old").toArray(String[]::new);
     ebb.startCluster(0, oldOptions);
 
     assertThat(deployJar(2, "incompatible"))
         .contains(
-            "value state 'count' of stage 'count': field Count.value changes from int to long");
+            "value state 'count' of stage 'count': field Count.value changes from int to char");
     assertThat(deployJar(2, "rekeyed"))
         .contains("needs --allow-key-change", "the keyBy after stage 'parse' selects 'removed-");
     assertThat(runUnderLoad(() -> deployJar(1, "old", "--param=prefix=x")))

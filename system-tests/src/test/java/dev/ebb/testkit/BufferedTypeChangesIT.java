@@ -85,9 +85,7 @@ class BufferedTypeChangesIT {
         runVersions(variant)
             .forEach(
                 (holder, outcome) -> {
-                  expected.put(
-                      variant + " " + holder,
-                      adaptOutcome(row.getOutcome(codec, "value", depth), holder));
+                  expected.put(variant + " " + holder, adaptOutcome(row.value(), holder));
                   actual.put(variant + " " + holder, outcome);
                 });
       }

@@ -81,15 +81,15 @@ class FormatReplacementIT {
     "Aliased, Order, loss, loss",
     "Event, Order, loss, loss",
     "Event, Payment, refused, refused",
-    "Order, Next.Order, ok, ok",
+    "Order, Next.Order, loss, loss",
     "Order, text, refused, refused",
     "text, Order, refused, refused",
     "bytes, text, refused, refused",
     "text, text, ok, ok",
-    "Order, custom, ok, ok",
-    "custom, Order, loss, loss",
+    "Order, custom, refused, refused",
+    "custom, Order, refused, refused",
     "custom, custom, ok, ok",
-    "Order, Event, loss, loss"
+    "Order, Event, ok, ok"
   })
   void checksReplacement(String before, String after, String handoffResult, String stateResult)
       throws IOException {

@@ -79,9 +79,6 @@ class JsonSinkOrderTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A keyed stage may have stored the text as a key, so it keeps its order",
-      withExceptions = AssertionError.class)
   void replaysMessageThatKeyedStageFormats() {
     try (TestDriver driver =
         TestDriver.startStages(
@@ -127,7 +124,7 @@ class JsonSinkOrderTest {
   }
 
   @Test
-  void keepsIterationOrderInHandoffAndInTextThatBecomesKey() {
+  void givesHashSetOneOrderAfterHandoff() {
     names = names.reversed();
     try (TestDriver driver =
         TestDriver.startStages(
@@ -140,7 +137,7 @@ class JsonSinkOrderTest {
                     .<String>process("echo", (text, context) -> context.emit(text), Codecs.STRING)
                     .sinkTo("out", Format.TEXT::toMessage))) {
       driver.sendText("in", "a");
-      assertThat(driver.takeTexts("out")).containsExactly("{\"names\":[\"BB\",\"Aa\"]}");
+      assertThat(driver.takeTexts("out")).containsExactly("{\"names\":[\"Aa\",\"BB\"]}");
     }
   }
 

@@ -10,6 +10,7 @@ import dev.ebb.api.Pipeline;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Encoder;
+import dev.ebb.api.compat.LegacyForm;
 import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.json.Json;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -45,6 +47,10 @@ class ReplayConversionTest {
 
   interface RenamedInJson {
     record Payment(@JsonProperty("cents") long amount) {}
+  }
+
+  interface Retyped {
+    record Payment(int cents) {}
   }
 
   interface Aliased {
@@ -117,13 +123,36 @@ class ReplayConversionTest {
   }
 
   @Test
-  void rejectsChangesThatOnlyTheOutlineShows() {
+  void keepsFieldWithAnotherJsonNameUnlessItWasStoredAsJson() {
     Codec<Payment> written = Json.createFormat(Payment.class);
+    Codec<?> renamed = Json.createFormat(RenamedInJson.Payment.class);
+
+    assertRejected(Revision.V3, PAYMENT, written, renamed);
+    assertThat(
+            replayRecord(Revision.LATEST, failRecord(Revision.LATEST, PAYMENT, written), renamed)
+                .outputs)
+        .containsExactly("Payment[amount=1000]");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"V3", "V4"})
+  void rejectsFieldWithAnotherNameAndType(Revision revision) {
     assertRejected(
-        Revision.LATEST, PAYMENT, written, Json.createFormat(RenamedInJson.Payment.class));
-    assertRejected(Revision.LATEST, PAYMENT, written, Json.createFormat(TaxedPayment.class));
+        revision,
+        PAYMENT,
+        Json.createFormat(Payment.class),
+        Json.createFormat(Retyped.Payment.class));
     assertRejected(
-        Revision.LATEST,
+        revision, PAYMENT, Codecs.ofRecord(Payment.class), Codecs.ofRecord(Retyped.Payment.class));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"V3", "V4"})
+  void rejectsOtherClassAndNestedRename(Revision revision) {
+    Codec<Payment> written = Json.createFormat(Payment.class);
+    assertRejected(revision, PAYMENT, written, Json.createFormat(TaxedPayment.class));
+    assertRejected(
+        revision,
         List.of(new Invoice(PAYMENT)),
         Codecs.ofList(Json.createFormat(Invoice.class)),
         Codecs.ofList(Json.createFormat(Renamed.Invoice.class)));
@@ -179,9 +208,14 @@ class ReplayConversionTest {
   }
 
   private static <T> Message failRecord(Revision revision, T record, Codec<T> codec) {
-    RecordingTask task = createTask(_ -> record, codec, ReplayConversionTest::rejectValue);
-    task.runBlock(revision, executor -> executor.offerMessage(Format.TEXT.toMessage("input")));
-    return task.deadLetters.getFirst();
+    Supplier<Message> failure =
+        () -> {
+          RecordingTask task = createTask(_ -> record, codec, ReplayConversionTest::rejectValue);
+          task.runBlock(
+              revision, executor -> executor.offerMessage(Format.TEXT.toMessage("input")));
+          return task.deadLetters.getFirst();
+        };
+    return revision == Revision.LATEST ? failure.get() : LegacyForm.call(failure);
   }
 
   private static <T> RecordingTask replayRecord(

@@ -9,14 +9,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The changes of types in docs/upgrades.md, for each codec, use and depth, with their rollbacks.
@@ -103,29 +101,8 @@ class TypeChangesIT {
   /**
    * An outcome lists the result of the deploy, what is read then, the result of the rollback, and
    * what is read after that.
-   *
-   * @param nestedJsonValue null if it equals {@code value}
-   * @param jsonKey null if it equals {@code key}
    */
-  record Row(
-      String name,
-      Version before,
-      Version after,
-      String value,
-      String nestedJsonValue,
-      String key,
-      String jsonKey) {
-    String getOutcome(String codec, String use, String depth) {
-      if (nestedJsonValue != null
-          && List.of(codec, use, depth).equals(List.of("json", "value", "nested"))) {
-        return nestedJsonValue;
-      }
-      if (use.equals("value")) {
-        return value;
-      }
-      return codec.equals("json") ? Objects.requireNonNullElse(jsonKey, key) : key;
-    }
-
+  record Row(String name, Version before, Version after, String value, String key) {
     @Override
     public String toString() {
       return name;
@@ -138,88 +115,68 @@ class TypeChangesIT {
     var narrow = new Version("record Item(String a) {}", "\"x\"");
     var wide = new Version("record Item(String a, int b) {}", "\"x\", 2");
     return List.of(
-        new Row("added field", narrow, wide, "ok: a=x, b=0: ok: a=x", null, "refused", null),
-        new Row("removed field", wide, narrow, "ok: a=x: ok: a=x, b=0", null, "refused", null),
+        new Row("added field", narrow, wide, "ok: a=x, b=0: ok: a=x", "refused"),
+        new Row("removed field", wide, narrow, "ok: a=x: ok: a=x, b=0", "refused"),
         new Row(
             "reordered fields",
             wide,
             new Version("record Item(int b, String a) {}", "2, \"x\""),
             "ok: b=2, a=x: ok: a=x, b=2",
-            null,
-            "refused",
-            null),
+            "refused"),
         new Row(
             "renamed field",
             wide,
             new Version("record Item(String a, int c) {}", "\"x\", 2"),
             "loss: a=x, c=0: loss: a=x, b=0",
-            null,
-            "refused",
-            null),
+            "refused"),
         new Row(
             "retyped field",
             wide,
             new Version("record Item(String a, boolean b) {}", "\"x\", true"),
             "refused",
-            "loss: dead letter: loss: a=x, b=2",
-            "refused",
-            null),
+            "refused"),
         new Row(
             "added nullable field",
             narrow,
             new Version("record Item(String a, @Nullable String b) {}", "\"x\", null"),
             "ok: a=x, b=null: ok: a=x",
-            null,
-            "refused",
-            null),
+            "refused"),
         new Row(
             "replaced class",
             new Version(CLASSES + "record Item(Full c) {}", "new Full(1, 2)"),
             new Version(CLASSES + "record Item(Part c) {}", "new Part(1)"),
-            "refused",
             "ok: c=Parta=1: loss: c=Fulla=1, b=0",
-            "refused",
-            null),
+            "refused"),
         new Row(
             "appended constant",
             createEnum("A", "A"),
             createEnum("A, B", "A"),
             "ok: a=A: loss: a=A",
-            null,
-            "ok: found: loss: found",
-            null),
+            "ok: found: loss: found"),
         new Row(
             "inserted constant",
             createEnum("A", "A"),
             createEnum("B, A", "A"),
             "ok: a=A: loss: a=A",
-            null,
-            "refused",
-            "ok: found: loss: found"),
+            "refused"),
         new Row(
             "removed constant",
             createEnum("A, B", "B"),
             createEnum("A", "A"),
             "loss: dead letter: ok: a=B",
-            null,
-            "loss: null: ok: found",
-            null),
+            "loss: null: ok: found"),
         new Row(
             "appended subtype",
             new Version(SHAPES, "new Dot()"),
             new Version(SHAPES + LINE, "new Dot()"),
             "ok: a=Dot: loss: a=Dot",
-            null,
-            "ok: found: loss: found",
-            null),
+            "ok: found: loss: found"),
         new Row(
             "removed subtype",
             new Version(SHAPES + LINE, "new Line()"),
             new Version(SHAPES, "new Dot()"),
             "loss: dead letter: ok: a=Line",
-            null,
-            "loss: null: ok: found",
-            null));
+            "loss: null: ok: found"));
   }
 
   @ParameterizedTest
@@ -232,7 +189,7 @@ class TypeChangesIT {
       for (String use : List.of("value", "map key", "stage key")) {
         for (String depth : List.of("top", "nested")) {
           String variant = String.join(" ", codec, use, depth);
-          expected.put(variant, row.getOutcome(codec, use, depth));
+          expected.put(variant, use.equals("value") ? row.value : row.key);
           actual.put(variant, runVersions(variant));
         }
       }
@@ -270,10 +227,7 @@ class TypeChangesIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Its stale and its new values have one tag and one form",
-      withExceptions = AssertionError.class)
-  void resetsNestedFieldThatFirstReleaseRemovedAndRestored() throws IOException {
+  void resetsRestoredNestedFieldWithoutClassCatalog() throws IOException {
     buildJars(
         new Version("record Item(int a, int b) {}", "1, 2"),
         new Version("record Item(int a) {}", "1"));

@@ -1,8 +1,42 @@
 package dev.ebb.api.codec;
 
+import java.lang.reflect.Array;
+
 /** Codecs of strings and primitive arrays: a length, then the elements. */
 final class ArrayCodecs {
   private ArrayCodecs() {}
+
+  static Codec<Object> createCodec(Class<?> arrayType, Codec<Object> elementCodec) {
+    return FunctionCodec.eraseType(
+        arrayType == int[].class
+            ? new IntArrayCodec()
+            : arrayType == long[].class
+                ? new LongArrayCodec()
+                : new ReflectiveCodec(arrayType.getComponentType(), elementCodec));
+  }
+
+  /** {@code elementCodec} must write at least one byte. */
+  record ReflectiveCodec(Class<?> componentType, Codec<Object> elementCodec)
+      implements Codec<Object> {
+    @Override
+    public void encode(Object array, Encoder encoder) {
+      int length = Array.getLength(array);
+      encoder.writeVarLong(length);
+      for (int index = 0; index < length; index++) {
+        elementCodec.encode(Array.get(array, index), encoder);
+      }
+    }
+
+    @Override
+    public Object decode(Decoder decoder) {
+      int length = decoder.reserveElements(decoder.readLength());
+      Object array = Array.newInstance(componentType, length);
+      for (int index = 0; index < length; index++) {
+        Array.set(array, index, elementCodec.decode(decoder));
+      }
+      return array;
+    }
+  }
 
   record BytesCodec() implements Codec<Bytes> {
     @Override

@@ -11,15 +11,23 @@ import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A codec of a type {@code T} as method handles, which compose without boxing.
  *
  * @param writer has the type {@code (T, Encoder)void}
  * @param reader has the type {@code (Decoder)T}
+ * @param rowFactory returns the handles of the {@link RowLayout} of a schema, if there are any
  */
-record CodecHandles(MethodHandle writer, MethodHandle reader, Supplier<Schema> schema) {
+record CodecHandles(
+    MethodHandle writer,
+    MethodHandle reader,
+    Supplier<Schema> schema,
+    Function<Schema, @Nullable CodecHandles> rowFactory) {
   private static final MethodHandle ENCODE =
       findVirtual(Codec.class, "encode", void.class, Object.class, Encoder.class);
   private static final MethodHandle DECODE =
@@ -27,36 +35,83 @@ record CodecHandles(MethodHandle writer, MethodHandle reader, Supplier<Schema> s
   private static final byte[] TEMPLATE = readTemplate();
 
   static CodecHandles ofCodec(Codec<?> codec, Class<?> type) {
-    return new CodecHandles(ENCODE.bindTo(codec), DECODE.bindTo(codec), codec::getSchema)
+    return new CodecHandles(
+            ENCODE.bindTo(codec),
+            DECODE.bindTo(codec),
+            codec::getSchema,
+            schema -> {
+              Codec<?> row = RowLayout.deriveCodec(codec, schema);
+              return row == null ? null : ofCodec(row, type);
+            })
         .convertTo(type);
   }
 
   /** Writes the result of each accessor, and passes what it reads to {@code constructor}. */
   static CodecHandles ofRecord(
       MethodHandle constructor, List<MethodHandle> accessors, List<CodecHandles> components) {
+    return ofRecord(
+        constructor, accessors, components, IntStream.range(0, components.size()).boxed().toList());
+  }
+
+  /** {@code order} has the indexes of the components in the order of the encoding. */
+  private static CodecHandles ofRecord(
+      MethodHandle constructor,
+      List<MethodHandle> accessors,
+      List<CodecHandles> components,
+      List<Integer> order) {
     Class<?> type = constructor.type().returnType();
     MethodHandle writer = MethodHandles.empty(methodType(void.class, type, Encoder.class));
-    for (int index = components.size() - 1; index >= 0; index--) {
+    for (int index : order.reversed()) {
       MethodHandle componentWriter =
           MethodHandles.filterArguments(components.get(index).writer, 0, accessors.get(index));
       writer = MethodHandles.foldArguments(writer, componentWriter);
     }
     // filterArguments applies its filters from left to right, which is the order of the encoding.
     MethodHandle[] readers =
-        components.stream().map(CodecHandles::reader).toArray(MethodHandle[]::new);
+        order.stream().map(index -> components.get(index).reader).toArray(MethodHandle[]::new);
+    MethodHandle reorderedConstructor =
+        MethodHandles.permuteArguments(
+            constructor,
+            methodType(
+                type, order.stream().<Class<?>>map(constructor.type()::parameterType).toList()),
+            IntStream.range(0, order.size()).map(order::indexOf).toArray());
     MethodHandle reader =
         MethodHandles.permuteArguments(
-            MethodHandles.filterArguments(constructor, 0, readers),
+            MethodHandles.filterArguments(reorderedConstructor, 0, readers),
             methodType(type, Decoder.class),
             new int[readers.length]);
-    return new CodecHandles(writer, reader, new Lazy<>(() -> createRecordSchema(type, components)));
+    return new CodecHandles(
+        writer,
+        reader,
+        new Lazy<>(() -> createRecordSchema(type, components)),
+        schema -> {
+          var rowComponents = new ArrayList<CodecHandles>();
+          for (Schema field : schema.listChildren()) {
+            CodecHandles component = components.get(rowComponents.size());
+            CodecHandles row =
+                RowLayout.computeWidth(field) == RowLayout.VARIABLE_WIDTH
+                    ? component
+                    : component.rowFactory.apply(field);
+            if (row == null) {
+              return null;
+            }
+            rowComponents.add(row);
+          }
+          return ofRecord(constructor, accessors, rowComponents, RowLayout.orderFields(schema));
+        });
   }
 
   /** Returns an instance of a new hidden class that has these handles as constants. */
   @SuppressWarnings("unchecked") // The caller passes the type that the handles encode.
   <T> Codec<T> compile(Class<T> type) {
     CodecHandles erased = convertTo(Object.class);
-    List<Object> classData = List.of(type.getName(), erased.writer, erased.reader, schema);
+    RowLayout.Compiled rowCodecs =
+        rowSchema -> {
+          CodecHandles row = rowFactory.apply(rowSchema);
+          return row == null ? null : row.compile(type);
+        };
+    List<Object> classData =
+        List.of(type.getName(), erased.writer, erased.reader, schema, rowCodecs);
     try {
       return (Codec<T>)
           MethodHandles.lookup()
@@ -82,7 +137,8 @@ record CodecHandles(MethodHandle writer, MethodHandle reader, Supplier<Schema> s
     return new CodecHandles(
         writer.asType(methodType(void.class, type, Encoder.class)),
         reader.asType(methodType(type, Decoder.class)),
-        schema);
+        schema,
+        rowFactory);
   }
 
   static MethodHandle findStatic(

@@ -10,6 +10,7 @@ import java.lang.reflect.Constructor;
 import java.lang.reflect.Method;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
+import java.lang.reflect.Type;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -19,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Derives the codec of a type, and of all types that it contains, by reflection. It checks all
@@ -29,12 +31,17 @@ final class CodecResolver {
   private final Set<Class<?>> visitedTypes = new HashSet<>();
   private final Revision revision;
 
+  private final Map<Class<?>, Codec<?>> customCodecs;
+  private Class<?> rootType = Object.class;
+  private @Nullable FieldCodecResolver fieldResolver;
+
   CodecResolver(Map<Class<?>, Codec<?>> customCodecs) {
     this(customCodecs, Revision.LATEST);
   }
 
   CodecResolver(Map<Class<?>, Codec<?>> customCodecs, Revision revision) {
     this.revision = revision;
+    this.customCodecs = customCodecs;
     codecs.put(String.class, () -> Codecs.STRING);
     codecs.put(Bytes.class, () -> Codecs.BYTES);
     codecs.put(byte[].class, () -> Codecs.BYTE_ARRAY);
@@ -44,7 +51,10 @@ final class CodecResolver {
   }
 
   <T> Codec<T> resolveCodec(Class<T> type) {
-    return compileCodec(resolveClass(type, type.getName()));
+    rootType = type;
+    Codec<Object> codec = compileCodec(resolveClass(type, type.getName()));
+    return compileCodec(
+        () -> fieldResolver == null ? codec : new ObjectTable.Scope(codec, codec::getSchema));
   }
 
   /** Resolves the codec of {@code type}. Error messages name {@code location} as its use. */
@@ -77,7 +87,17 @@ final class CodecResolver {
     if (type != Void.class && MethodType.methodType(type).hasWrappers()) {
       return () -> Primitives.createBoxCodec(type);
     }
-    throw createUnsupportedException(type.getTypeName(), location);
+    return resolveFromFields(type, location);
+  }
+
+  private Supplier<Codec<?>> resolveFromFields(Type type, String location) {
+    if (fieldResolver == null) {
+      fieldResolver =
+          new FieldCodecResolver(
+              ClassHints.NONE, DynamicClasses.findClassLoader(rootType), customCodecs);
+    }
+    Codec<?> codec = fieldResolver.resolveCodec(type, location);
+    return () -> codec;
   }
 
   private Supplier<CodecHandles> deriveComponent(RecordComponent component) {
@@ -116,7 +136,7 @@ final class CodecResolver {
           case Class<?> type -> resolveClass(type, location);
           case ParameterizedType type ->
               resolveGeneric(
-                  (Class<?>) type.getRawType(),
+                  type,
                   ((AnnotatedParameterizedType) use).getAnnotatedActualTypeArguments(),
                   location);
           default -> throw createUnsupportedException(use.getType().getTypeName(), location);
@@ -131,7 +151,8 @@ final class CodecResolver {
   }
 
   private Supplier<Codec<?>> resolveGeneric(
-      Class<?> rawType, AnnotatedType[] arguments, String location) {
+      ParameterizedType type, AnnotatedType[] arguments, String location) {
+    var rawType = (Class<?>) type.getRawType();
     if (rawType == List.class) {
       Supplier<Codec<?>> element = resolveUse(arguments[0], "an element of " + location);
       return () -> Codecs.ofList(element.get());
@@ -141,7 +162,11 @@ final class CodecResolver {
       Supplier<Codec<?>> value = resolveUse(arguments[1], "a value of " + location);
       return () -> Codecs.ofMap(key.get(), value.get());
     }
-    return resolveClass(rawType, location);
+    return codecs.containsKey(rawType)
+            || rawType.isRecord()
+            || (rawType.isSealed() && rawType.isInterface())
+        ? resolveClass(rawType, location)
+        : resolveFromFields(type, location);
   }
 
   @SuppressWarnings("unchecked") // A codec is only applied to the type that it was resolved for.

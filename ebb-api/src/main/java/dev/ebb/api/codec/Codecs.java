@@ -9,9 +9,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A record is encoded as its components in declaration order, without names. A component may be
  * a primitive or its box, a {@code String}, {@link Bytes}, {@code byte[]}, {@code int[]}, {@code
- * long[]}, an enum, a record, a sealed interface, a {@code List}, a {@code Map}, or a {@link
- * Nullable} form of these. The engine matches components, subtypes and enum constants by name when
- * it reads what an earlier version of a pipeline wrote.
+ * long[]}, an enum, a record, a sealed interface, a {@code List}, a {@code Map}, any other type
+ * that {@link #ofFields} supports, or a {@link Nullable} form of these. The engine matches
+ * components, subtypes and enum constants by name when it reads what an earlier version of a
+ * pipeline wrote.
  *
  * <p>{@code short}, {@code int} and {@code long} are zigzag varints. Malformed input throws {@link
  * DecodingException}.
@@ -71,6 +72,37 @@ public final class Codecs {
       throw new IllegalArgumentException(type.getName() + " is not a sealed interface");
     }
     return getDerivedCodec(type);
+  }
+
+  /**
+   * Returns a codec that stores all non-transient fields of a record or a plain class, at any
+   * depth. The value and each field may be null. An unsupported type throws {@link
+   * UnsupportedTypeException} at the codec's first use.
+   */
+  public static <T> Codec<T> ofFields(Class<T> type) {
+    return ofFields(type, ClassHints.NONE, Map.of());
+  }
+
+  /** Like {@link #ofFields(Class)}, but uses {@code fieldCodecs} for the given classes. */
+  @SuppressWarnings("unchecked") // The resolver derives a codec of type.
+  public static <T> Codec<T> ofFields(
+      Class<T> type, ClassHints hints, Map<Class<?>, Codec<?>> fieldCodecs) {
+    ClassLoader classLoader = DynamicClasses.findClassLoader(type);
+    var codec =
+        new Lazy<>(
+            () ->
+                (Codec<T>)
+                    new FieldCodecResolver(hints, classLoader, fieldCodecs)
+                        .resolveNullableCodec(type));
+    return (ForwardingCodec<T>) codec::get;
+  }
+
+  /**
+   * Declares that {@code codec} gives two values the same bytes exactly if they are equal. A key
+   * needs that for a {@code Format.of}, and for a codec without a schema.
+   */
+  public static <T> Codec<T> declareCanonical(Codec<T> codec) {
+    return new ContainerCodecs.CanonicalCodec<>(codec);
   }
 
   /** Returns a codec that stores the ordinal. */

@@ -4,16 +4,23 @@ import java.lang.constant.ConstantDescs;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The template that {@link CodecHandles#compile} defines as a hidden class, once per codec. The JIT
  * compiler inlines a method handle only if it is a constant, hence the static fields.
  */
-final class CompiledCodec implements Codec<Object> {
+final class CompiledCodec implements Codec<Object>, RowLayout.Compiled {
   private static final String TYPE_NAME = getClassData(String.class, 0);
   private static final MethodHandle WRITER = getClassData(MethodHandle.class, 1);
   private static final MethodHandle READER = getClassData(MethodHandle.class, 2);
   private static final Supplier<?> SCHEMA = getClassData(Supplier.class, 3);
+  private static final RowLayout.Compiled ROW_CODECS = getClassData(RowLayout.Compiled.class, 4);
+
+  @Override
+  public @Nullable Codec<?> deriveRowCodec(Schema schema) {
+    return ROW_CODECS.deriveRowCodec(schema);
+  }
 
   @Override
   public Schema getSchema() {
@@ -39,9 +46,7 @@ final class CompiledCodec implements Codec<Object> {
       throw e;
     } catch (Throwable e) {
       // The constructor of the record rejected the decoded components.
-      var exception = new DecodingException("cannot decode " + TYPE_NAME + ": " + e);
-      exception.initCause(e);
-      throw exception;
+      throw new DecodingException("cannot decode " + TYPE_NAME, e);
     }
   }
 

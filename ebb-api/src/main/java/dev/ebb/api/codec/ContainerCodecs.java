@@ -36,6 +36,18 @@ final class ContainerCodecs {
     }
   }
 
+  record CanonicalCodec<T>(Codec<T> codec) implements ForwardingCodec<T> {
+    @Override
+    public Codec<T> getTarget() {
+      return codec;
+    }
+
+    @Override
+    public Schema getSchema() {
+      return new Schema.Canonical(codec.getSchema());
+    }
+  }
+
   /** Rejects null with a message that names {@code location}. */
   record NonNullCodec<T>(Codec<T> codec, String location) implements Codec<T> {
     @Override

@@ -1,6 +1,7 @@
 package dev.ebb.api.codec;
 
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Reads what an {@link Encoder} wrote. Reading past the end throws {@link DecodingException}. */
 public final class Decoder {
@@ -9,6 +10,9 @@ public final class Decoder {
   private int position;
   private int limit;
   private long remainingElementCount;
+
+  /** Present while a value with objects is being read. */
+  @Nullable ObjectTable objects;
 
   public Decoder(Bytes bytes) {
     this(bytes, Long.MAX_VALUE);
@@ -155,7 +159,7 @@ public final class Decoder {
     return elementCount;
   }
 
-  private int advance(int byteCount) {
+  int advance(int byteCount) {
     int start = position;
     if (byteCount > limit - start) {
       throw createUnderflowException(byteCount);

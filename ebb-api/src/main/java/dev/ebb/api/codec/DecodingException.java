@@ -5,4 +5,8 @@ public class DecodingException extends RuntimeException {
   public DecodingException(String message) {
     super(message);
   }
+
+  public DecodingException(String message, Throwable cause) {
+    super(message + ": " + cause, cause);
+  }
 }

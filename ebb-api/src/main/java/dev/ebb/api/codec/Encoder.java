@@ -5,6 +5,7 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** A growable buffer that codecs append to. Fixed-width numbers are little-endian. */
 public final class Encoder {
@@ -21,6 +22,9 @@ public final class Encoder {
 
   private byte[] array;
   private int size;
+
+  /** Present while a value with objects is being written. */
+  @Nullable ObjectTable objects;
 
   public Encoder() {
     this(64);

@@ -1,6 +1,7 @@
 package dev.ebb.api.codec;
 
 import java.lang.invoke.MethodType;
+import java.util.List;
 import java.util.Locale;
 
 /** The encodings of primitives. {@link #findHandles} looks the methods up by name and type. */
@@ -12,13 +13,19 @@ final class Primitives {
   }
 
   static CodecHandles findHandles(Class<?> primitive) {
+    return findHandles(primitive, "");
+  }
+
+  private static CodecHandles findHandles(Class<?> primitive, String prefix) {
     String name = primitive.getName();
-    String suffix = Character.toUpperCase(name.charAt(0)) + name.substring(1);
+    String suffix = prefix + Character.toUpperCase(name.charAt(0)) + name.substring(1);
+    boolean isVarint = List.of(char.class, short.class, int.class, long.class).contains(primitive);
     return new CodecHandles(
         CodecHandles.findStatic(
             Primitives.class, "write" + suffix, void.class, primitive, Encoder.class),
         CodecHandles.findStatic(Primitives.class, "read" + suffix, primitive, Decoder.class),
-        () -> Schema.Scalar.valueOf(name.toUpperCase(Locale.ROOT)));
+        () -> Schema.Scalar.valueOf(name.toUpperCase(Locale.ROOT)),
+        _ -> findHandles(primitive, isVarint ? "Fixed" : ""));
   }
 
   static void writeBoolean(boolean value, Encoder encoder) {
@@ -84,6 +91,39 @@ final class Primitives {
 
   static double readDouble(Decoder decoder) {
     return Double.longBitsToDouble(decoder.readLong());
+  }
+
+  static void writeFixedChar(char value, Encoder encoder) {
+    writeFixedShort((short) value, encoder);
+  }
+
+  static char readFixedChar(Decoder decoder) {
+    return (char) readFixedShort(decoder);
+  }
+
+  static void writeFixedShort(short value, Encoder encoder) {
+    encoder.writeByte(value);
+    encoder.writeByte(value >> Byte.SIZE);
+  }
+
+  static short readFixedShort(Decoder decoder) {
+    return (short) (Byte.toUnsignedInt(decoder.readByte()) | (decoder.readByte() << Byte.SIZE));
+  }
+
+  static void writeFixedInt(int value, Encoder encoder) {
+    encoder.writeInt(value);
+  }
+
+  static int readFixedInt(Decoder decoder) {
+    return decoder.readInt();
+  }
+
+  static void writeFixedLong(long value, Encoder encoder) {
+    encoder.writeLong(value);
+  }
+
+  static long readFixedLong(Decoder decoder) {
+    return decoder.readLong();
   }
 
   /** Writes the ordinal of an enum constant, or the index of a subtype. */

@@ -2,6 +2,7 @@ package dev.ebb.api.codec;
 
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * The structure of a codec's bytes. The engine stores it, and converts the values that an earlier
@@ -55,4 +56,63 @@ public sealed interface Schema {
 
   /** Bytes that only their codec understands. A value that contains them cannot be converted. */
   record Opaque() implements Schema {}
+
+  /**
+   * An object that a value may reach more than once. It starts with a signed varint. A negative one
+   * refers to the object that began that many objects earlier. Any other is a kind, such as the
+   * order of a set, and {@code content} follows.
+   *
+   * @param containerName the declared collection or map, such as {@code List}, or else empty
+   */
+  record ObjectOf(String containerName, Schema content) implements Schema {
+    /** An instance of the declared class. */
+    public static final int DECLARED_KIND = 0;
+
+    /** An instance of a subclass, for which a {@link Dynamic} replaces the content. */
+    public static final int SUBCLASS_KIND = 1;
+  }
+
+  /** A value of the JDK's class {@code typeName}, such as a time or a decimal. */
+  record BuiltIn(String typeName) implements Schema {}
+
+  /** A value that names its own class and fields, such as one that is declared as Object. */
+  record Dynamic() implements Schema {
+    /** Returns a union with the same encoding. */
+    public UnionOf getVariants() {
+      return DynamicCodec.VARIANTS;
+    }
+  }
+
+  /** A statement about {@code value}, which adds no bytes. */
+  sealed interface Annotated extends Schema {
+    Schema value();
+  }
+
+  /** The schema of a member that other versions may know by one of {@code aliases}. */
+  record Aliased(Schema value, List<String> aliases) implements Annotated {}
+
+  /** The schema of a field that tools must not display. */
+  record Hidden(Schema value) implements Annotated {}
+
+  /** See {@link Codecs#declareCanonical}. */
+  record Canonical(Schema value) implements Annotated {}
+
+  /** Returns the schemas directly within this one. */
+  default List<Schema> listChildren() {
+    return switch (this) {
+      case RecordOf(_, List<Member> fields) -> fields.stream().map(Member::schema).toList();
+      case UnionOf(_, List<Member> variants) -> variants.stream().map(Member::schema).toList();
+      case NullableOf(Schema value) -> List.of(value);
+      case ListOf(Schema element) -> List.of(element);
+      case MapOf(Schema key, Schema value) -> List.of(key, value);
+      case ObjectOf(_, Schema content) -> List.of(content);
+      case Annotated annotated -> List.of(annotated.value());
+      case Scalar _, Reference _, Document _, Opaque _, BuiltIn _, Dynamic _ -> List.of();
+    };
+  }
+
+  /** Returns this schema and all schemas within it, each before its children. */
+  default Stream<Schema> streamParts() {
+    return Stream.concat(Stream.of(this), listChildren().stream().flatMap(Schema::streamParts));
+  }
 }

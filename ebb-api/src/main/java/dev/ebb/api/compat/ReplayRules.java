@@ -64,6 +64,9 @@ public enum ReplayRules {
   /** A map key's schema cannot change, even if its encoding stays. */
   FIXED_KEY_SCHEMAS(Revision.V2),
 
+  /** A value cannot be read after any change of a field's type, or of a record's class. */
+  FIXED_FIELD_TYPES(Revision.V3),
+
   // Keyed state
 
   /** A value that was set to null reads as the default value. */

@@ -181,7 +181,7 @@ class CodecsTest {
   }
 
   @Test
-  void needsCustomCodecForUnsupportedType() {
+  void prefersCustomCodecToBuiltInOne() {
     var durationCodec =
         new Codec<Duration>() {
           @Override
@@ -196,12 +196,22 @@ class CodecsTest {
         };
     var value = new Timeouts(List.of(Duration.ofSeconds(3)));
 
-    assertThatThrownBy(() -> Codecs.ofRecord(Timeouts.class))
-        .hasMessageContaining("Timeouts.values has the unsupported type java.time.Duration");
+    assertThat(
+            Codecs.ofRecord(Timeouts.class, Map.of(Duration.class, durationCodec))
+                .toByteArray(value))
+        .hasSize(1 + Long.BYTES);
     assertThat(
             roundTrip(
                 Codecs.ofRecord(Timeouts.class, Map.of(Duration.class, durationCodec)), value))
         .isEqualTo(value);
+  }
+
+  @Test
+  void rejectsUnsupportedType() {
+    record Pool(List<Thread> threads) {}
+
+    assertThatThrownBy(() -> Codecs.ofRecord(Pool.class))
+        .hasMessageContaining("Pool.threads: java.lang.Thread has no codec");
   }
 
   @Test

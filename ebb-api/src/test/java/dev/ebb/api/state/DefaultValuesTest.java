@@ -5,17 +5,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.ebb.api.Format;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
+import dev.ebb.api.compat.LegacyForm;
 import dev.ebb.api.compat.Revision;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DefaultValuesTest {
   private record Totals(String name, long[] sums, Map<String, List<Long>> groups) {}
@@ -23,7 +26,7 @@ class DefaultValuesTest {
   @Test
   void copiesEveryModifiablePartOfAValueThatTheCodecRejects() {
     var original = new Totals(null, new long[1], new HashMap<>(Map.of("a", new ArrayList<>())));
-    Supplier<Totals> factory = DefaultValues.createFactory(original, Codecs.ofRecord(Totals.class));
+    Supplier<Totals> factory = createFactory(original, Codecs.ofRecord(Totals.class));
 
     Totals first = factory.get();
     first.sums()[0]++;
@@ -36,8 +39,7 @@ class DefaultValuesTest {
 
   @Test
   void copiesModifiableValuesOfUnmodifiableMap() {
-    Supplier<Totals> factory =
-        DefaultValues.createFactory(createTwoGroups(), Codecs.ofRecord(Totals.class));
+    Supplier<Totals> factory = createFactory(createTwoGroups(), Codecs.ofRecord(Totals.class));
 
     factory.get().groups().get("a").add(1L);
 
@@ -45,14 +47,11 @@ class DefaultValuesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Only the values of a Map.of are inspected and copied",
-      withExceptions = AssertionError.class)
   void copiesModifiableKeysOfUnmodifiableMap() {
     record Routes(Map<List<String>, Long> countsByPath) {}
     var original =
         new Routes(Map.of(new ArrayList<>(List.of("a")), 0L, new ArrayList<>(List.of("b")), 0L));
-    Supplier<Routes> factory = DefaultValues.createFactory(original, Codecs.ofRecord(Routes.class));
+    Supplier<Routes> factory = createFactory(original, Codecs.ofRecord(Routes.class));
 
     factory.get().countsByPath().keySet().forEach(path -> path.add("c"));
 
@@ -64,14 +63,15 @@ class DefaultValuesTest {
   void sharesUnmodifiableMapOnlyWithinReplayOfEarlierRelease() {
     Totals original = createTwoGroups();
     Codec<Totals> codec = Codecs.ofRecord(Totals.class);
-    Supplier<Totals> factory = DefaultValues.createFactory(original, codec);
+    Supplier<Totals> factory = LegacyForm.call(() -> createFactory(original, codec));
 
     Revision.V2.call(factory).groups().get("a").add(1L);
 
     assertThat(Revision.V1.call(factory)).isSameAs(original);
     assertThat(Revision.V2.call(factory).groups().get("a")).containsExactly(1L);
     assertThat(factory.get().groups().get("a")).isEmpty();
-    assertThat(DefaultValues.createFactory(original, codec).get().groups().get("a")).isEmpty();
+    assertThat(LegacyForm.call(() -> createFactory(original, codec)).get().groups().get("a"))
+        .isEmpty();
   }
 
   @Test
@@ -83,7 +83,7 @@ class DefaultValuesTest {
       }
     }
     Supplier<Cart> factory =
-        DefaultValues.createFactory(new Cart(new ArrayList<>()), Codecs.ofRecord(Cart.class));
+        createFactory(new Cart(new ArrayList<>()), Codecs.ofRecord(Cart.class));
 
     factory.get().items.add("a");
 
@@ -95,8 +95,7 @@ class DefaultValuesTest {
     record Limits(Map<String, Map<String, Long>> limitsByRegion) {}
     var original = new Limits(Map.of("a", Map.of("x", 1L), "b", Map.of()));
 
-    assertThat(DefaultValues.createFactory(original, Codecs.ofRecord(Limits.class)).get())
-        .isSameAs(original);
+    assertThat(createFactory(original, Codecs.ofRecord(Limits.class)).get()).isSameAs(original);
   }
 
   @Test
@@ -114,21 +113,20 @@ class DefaultValuesTest {
 
     Format<Account> format = Format.of(_ -> new byte[0], _ -> new Account(Map.of(), Map.of()));
 
-    assertThat(DefaultValues.createFactory(original, format).get()).isSameAs(original);
+    assertThat(createFactory(original, format).get()).isSameAs(original);
   }
 
   @Test
   void keepsIdentityOfImmutableValue() {
     var original = new Totals("none", new long[0], Map.of());
 
-    assertThat(DefaultValues.createFactory(original, Codecs.ofRecord(Totals.class)).get())
-        .isSameAs(original);
+    assertThat(createFactory(original, Codecs.ofRecord(Totals.class)).get()).isSameAs(original);
   }
 
   @Test
   void copiesUnknownClassThroughCodec() {
     Supplier<BitSet> factory =
-        DefaultValues.createFactory(new BitSet(), Format.of(BitSet::toByteArray, BitSet::valueOf));
+        createFactory(new BitSet(), Format.of(BitSet::toByteArray, BitSet::valueOf));
 
     factory.get().set(3);
 
@@ -139,7 +137,7 @@ class DefaultValuesTest {
   void copiesArrayOfUnknownClassThroughCodec() {
     Codec<BitSet[]> codec =
         Format.of(sets -> sets[0].toByteArray(), bytes -> new BitSet[] {BitSet.valueOf(bytes)});
-    Supplier<BitSet[]> factory = DefaultValues.createFactory(new BitSet[] {new BitSet()}, codec);
+    Supplier<BitSet[]> factory = createFactory(new BitSet[] {new BitSet()}, codec);
 
     factory.get()[0].set(3);
 
@@ -160,10 +158,49 @@ class DefaultValuesTest {
         Format.of(
             label -> Codecs.STRING.toByteArray(label.text),
             bytes -> new Label(Codecs.STRING.fromByteArray(bytes)));
-    Supplier<Label> defaults = DefaultValues.createFactory(none, codec);
+    Supplier<Label> defaults = createFactory(none, codec);
 
     assertThat(defaults.get()).isSameAs(none);
-    assertThat(Revision.V2.call(defaults)).isNotSameAs(none);
+    assertThat(Revision.V2.call(LegacyForm.call(() -> createFactory(none, codec))))
+        .isNotSameAs(none);
+  }
+
+  @Test
+  void copiesSetBehindAccessorThatReturnsList() {
+    record Basket(Collection<String> items) {
+      @Override
+      public Collection<String> items() {
+        return List.copyOf(items);
+      }
+    }
+    Supplier<Basket> factory =
+        createFactory(
+            new Basket(new TreeSet<>(Comparator.reverseOrder())), Codecs.ofFields(Basket.class));
+
+    Basket first = factory.get();
+    Collections.addAll(first.items, "a", "b");
+
+    assertThat(first.items()).containsExactly("b", "a");
+    assertThat(factory.get().items()).isEmpty();
+  }
+
+  @Test
+  void copiesPlainClassWithItsSharedParts() {
+    final class Batches {
+      final List<String> current = new ArrayList<>();
+      final List<List<String>> all = new ArrayList<>(List.of(current));
+    }
+    Supplier<Batches> factory = createFactory(new Batches(), Codecs.ofFields(Batches.class));
+
+    Batches first = factory.get();
+    first.current.add("a");
+
+    assertThat(first.all).containsExactly(List.of("a"));
+    assertThat(factory.get().current).isEmpty();
+  }
+
+  private static <V> Supplier<V> createFactory(V value, Codec<V> codec) {
+    return new ValueState.Descriptor<>("state", codec, value).createDefaultFactory();
   }
 
   private static Totals createTwoGroups() {

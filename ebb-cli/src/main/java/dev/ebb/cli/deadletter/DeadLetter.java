@@ -2,7 +2,6 @@ package dev.ebb.cli.deadletter;
 
 import dev.ebb.api.Message;
 import dev.ebb.api.codec.Bytes;
-import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Schema;
 import dev.ebb.runtime.operator.DeadLetterState;
 import dev.ebb.runtime.operator.RedriveHeader;
@@ -72,6 +71,6 @@ record DeadLetter(int partition, long offset, Message message) {
     Schema schema = RedriveHeader.find(message).map(RedriveHeader::schema).orElse(null);
     return schema == null || Schemas.listParts(schema).anyMatch(Schema.Opaque.class::isInstance)
         ? JsonRenderer.renderBytes(value)
-        : new JsonRenderer(schema, new Decoder(value)).readValue(schema);
+        : JsonRenderer.renderRecord(schema, value);
   }
 }

@@ -4,16 +4,37 @@ import dev.ebb.admin.http.Json;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
-import dev.ebb.api.codec.DecodingException;
 import dev.ebb.api.codec.Schema;
-import dev.ebb.runtime.schema.Schemas;
-import java.util.ArrayList;
+import dev.ebb.api.codec.Schema.Annotated;
+import dev.ebb.api.codec.Schema.BuiltIn;
+import dev.ebb.api.codec.Schema.Document;
+import dev.ebb.api.codec.Schema.Dynamic;
+import dev.ebb.api.codec.Schema.Hidden;
+import dev.ebb.api.codec.Schema.ListOf;
+import dev.ebb.api.codec.Schema.MapOf;
+import dev.ebb.api.codec.Schema.Member;
+import dev.ebb.api.codec.Schema.NullableOf;
+import dev.ebb.api.codec.Schema.ObjectOf;
+import dev.ebb.api.codec.Schema.Opaque;
+import dev.ebb.api.codec.Schema.RecordOf;
+import dev.ebb.api.codec.Schema.Reference;
+import dev.ebb.api.codec.Schema.Scalar;
+import dev.ebb.api.codec.Schema.UnionOf;
+import dev.ebb.runtime.schema.Datum;
+import dev.ebb.runtime.schema.DatumReader;
+import dev.ebb.runtime.schema.ResolvedSchema;
+import java.sql.Timestamp;
+import java.time.Instant;
 import java.util.Arrays;
+import java.util.Calendar;
 import java.util.Collections;
+import java.util.Date;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Supplier;
+import java.util.Set;
+import java.util.TimeZone;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
@@ -21,7 +42,7 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Turns an encoded record into maps, lists and scalars, without the pipeline's classes. */
-record JsonRenderer(Schema root, Decoder input) {
+record JsonRenderer(ResolvedSchema root, Set<Datum.Instance> renderedInstances) {
   /** Starts the name with which a JSON format stores the class of an untyped value or key. */
   private static final String CLASS_TAG_PREFIX = "\0class:";
 
@@ -43,25 +64,28 @@ record JsonRenderer(Schema root, Decoder input) {
     }
   }
 
-  @Nullable Object readValue(Schema schema) {
+  /** Omits hidden fields. An object that has been shown before becomes a placeholder. */
+  static @Nullable Object renderRecord(Schema schema, Bytes record) {
+    var root = new ResolvedSchema(schema);
+    return new JsonRenderer(root, new HashSet<>())
+        .renderValue(schema, DatumReader.readDatum(root, new Decoder(record)));
+  }
+
+  private @Nullable Object renderValue(Schema schema, Datum datum) {
     return switch (schema) {
-      case Schema.Scalar scalar -> readScalar(scalar);
-      case Schema.RecordOf record -> {
-        var fields = new LinkedHashMap<String, @Nullable Object>();
-        record.fields().forEach(field -> fields.put(field.name(), readValue(field.schema())));
-        yield fields;
-      }
-      case Schema.UnionOf union -> readVariant(union.variants().get((int) input.readVarLong()));
-      case Schema.NullableOf(Schema value) -> input.readByte() == 0 ? null : readValue(value);
-      case Schema.ListOf(Schema element) -> readElements(() -> readPaddedValue(element));
-      case Schema.MapOf(Schema key, Schema value) ->
-          readElements(() -> Arrays.asList(readValue(key), readValue(value)));
-      case Schema.Reference _ -> readValue(Schemas.resolveReference(schema, root));
-      case Schema.Document _ -> {
-        Object document = renderDocument(input.readBytes());
-        yield document instanceof JsonNode json ? removeClassTags(json) : document;
-      }
-      case Schema.Opaque _ -> throw new DecodingException("only its own codec can read the value");
+      case Hidden _ -> null;
+      case Annotated _, Reference _ -> renderValue(root.resolvePart(schema), datum);
+      case RecordOf(_, List<Member> fields) -> renderFields(fields, datum.getParts());
+      case UnionOf union -> renderVariant(union, (Datum.Variant) datum);
+      case NullableOf(Schema value) ->
+          datum.getParts().isEmpty() ? null : renderValue(value, datum.getParts().getFirst());
+      case ListOf(Schema element) ->
+          datum.getParts().stream().map(part -> renderValue(element, part)).toList();
+      case MapOf map -> renderEntries(map, datum);
+      case ObjectOf object -> renderInstance(object, (Datum.Instance) datum);
+      case Dynamic dynamic -> renderDynamic(dynamic.getVariants(), (Datum.Variant) datum);
+      case Scalar _, BuiltIn _, Document _, Opaque _ ->
+          renderLeaf(schema, ((Datum.Leaf) datum).value());
     };
   }
 
@@ -99,42 +123,84 @@ record JsonRenderer(Schema root, Decoder input) {
     return copy;
   }
 
-  private Object readScalar(Schema.Scalar scalar) {
-    return switch (scalar) {
-      case BOOLEAN -> input.readByte() != 0;
-      case BYTE -> input.readByte();
-      case CHAR -> (char) input.readVarLong();
-      case SHORT, INT, LONG -> input.readSignedVarLong();
-      case FIXED_LONG -> input.readLong();
-      case FLOAT -> Float.intBitsToFloat(input.readInt());
-      case DOUBLE -> Double.longBitsToDouble(input.readLong());
-      case STRING -> Codecs.STRING.decode(input);
-      case BYTES -> renderBytes(input.readBytes());
+  @SuppressWarnings("JavaUtilDate") // Pipelines choose these types.
+  private static Object renderLeaf(Schema schema, Object value) {
+    return switch (value) {
+      case Bytes text when schema == Scalar.STRING ->
+          Codecs.STRING.fromByteArray(Codecs.BYTES.toByteArray(text));
+      case Bytes stored when schema instanceof Document -> {
+        Object document = renderDocument(stored);
+        yield document instanceof JsonNode json ? removeClassTags(json) : document;
+      }
+      case Bytes bytes -> renderBytes(bytes);
+      case Long code when schema == Scalar.CHAR -> (char) code.intValue();
+      case Number _, Boolean _ -> value;
+      case Timestamp time -> time.toInstant().toString();
+      case Date date -> Instant.ofEpochMilli(date.getTime()).toString();
+      case Calendar calendar ->
+          calendar.toInstant().atZone(calendar.getTimeZone().toZoneId()).toString();
+      case TimeZone zone -> zone.getID();
+      default -> value.toString();
     };
   }
 
-  private Object readVariant(Schema.Member variant) {
-    Object value = readValue(variant.schema());
+  private Object renderFields(List<Member> fields, List<Datum> values) {
+    var rendered = new LinkedHashMap<String, @Nullable Object>();
+    for (int index = 0; index < fields.size(); index++) {
+      Member field = fields.get(index);
+      if (!isHidden(field.schema())) {
+        rendered.put(field.name(), renderValue(field.schema(), values.get(index)));
+      }
+    }
+    return rendered;
+  }
+
+  private static boolean isHidden(Schema schema) {
+    return schema instanceof Hidden
+        || (schema instanceof Annotated annotated && isHidden(annotated.value()));
+  }
+
+  private Object renderVariant(UnionOf union, Datum.Variant datum) {
+    Member variant = union.variants().get(datum.tag());
+    Object value = renderValue(variant.schema(), datum.value());
     return Map.of().equals(value)
         ? variant.name()
         : Collections.singletonMap(variant.name(), value);
   }
 
-  private List<@Nullable Object> readElements(Supplier<@Nullable Object> reader) {
-    var elements = new ArrayList<@Nullable Object>();
-    for (long remaining = input.readVarLong(); remaining > 0; remaining--) {
-      elements.add(reader.get());
+  /** Omits the class, which is the first field of a variant that has fields. */
+  private @Nullable Object renderDynamic(UnionOf variants, Datum.Variant datum) {
+    Schema schema = variants.variants().get(datum.tag()).schema();
+    if (schema instanceof RecordOf(_, List<Member> fields)) {
+      return fields.isEmpty()
+          ? null
+          : renderValue(fields.getLast().schema(), datum.value().getParts().getLast());
     }
-    return elements;
+    return renderValue(schema, datum.value());
   }
 
-  /** A list's element with an empty encoding has a padding byte. */
-  private @Nullable Object readPaddedValue(Schema schema) {
-    int previousRemaining = input.getRemaining();
-    Object value = readValue(schema);
-    if (input.getRemaining() == previousRemaining) {
-      input.readByte();
+  private @Nullable Object renderInstance(ObjectOf schema, Datum.Instance instance) {
+    if (!renderedInstances.add(instance)) {
+      return "(shown above)";
     }
-    return value;
+    Schema content = instance.getContentSchema(schema);
+    if (!(content instanceof MapOf map)) {
+      return renderValue(content, instance.getContent());
+    }
+    List<List<@Nullable Object>> entries = renderEntries(map, instance.getContent());
+    var valuesByKey = new LinkedHashMap<String, @Nullable Object>();
+    entries.forEach(entry -> valuesByKey.put(String.valueOf(entry.getFirst()), entry.getLast()));
+    return valuesByKey.size() == entries.size() ? valuesByKey : entries;
+  }
+
+  private List<List<@Nullable Object>> renderEntries(MapOf map, Datum datum) {
+    return datum.getParts().stream()
+        .map(Datum::getParts)
+        .map(
+            entry ->
+                Arrays.<@Nullable Object>asList(
+                    renderValue(map.key(), entry.getFirst()),
+                    renderValue(map.value(), entry.getLast())))
+        .toList();
   }
 }

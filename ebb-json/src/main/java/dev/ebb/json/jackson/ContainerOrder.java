@@ -5,6 +5,8 @@ import com.fasterxml.jackson.annotation.JsonPropertyOrder;
 import dev.ebb.api.codec.KeyEncoding;
 import dev.ebb.api.codec.SinkEncoding;
 import dev.ebb.api.codec.UnorderedContainer;
+import dev.ebb.api.codec.UnorderedMap;
+import dev.ebb.api.codec.UnorderedSet;
 import java.math.BigDecimal;
 import java.util.AbstractSet;
 import java.util.Collection;
@@ -13,7 +15,6 @@ import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Hashtable;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -56,10 +57,18 @@ import tools.jackson.databind.util.ClassUtil;
  */
 public final class ContainerOrder {
   /** Iterates in the order of the input, but is written like any set without an order. */
-  static final class ParsedSet<E> extends LinkedHashSet<E> {}
+  static final class ParsedSet<E> extends UnorderedSet<E> {
+    ParsedSet() {
+      super(/* isHashTable= */ true);
+    }
+  }
 
   /** Iterates in the order of the input, but has the type ID of a {@link HashMap}. */
-  static final class ParsedMap<K, V> extends LinkedHashMap<K, V> {}
+  static final class ParsedMap<K, V> extends UnorderedMap<K, V> {
+    ParsedMap() {
+      super(/* isHashTable= */ true);
+    }
+  }
 
   /** Unlike {@link Set#of()}, they iterate in an order that has no random part. */
   private static final Set<Class<?>> HASH_TABLES =
@@ -115,7 +124,7 @@ public final class ContainerOrder {
       countWrite(UnorderedContainer.RANDOMIZED, set);
       return new LinkedHashSet<>(ElementOrder.sortElements(set));
     }
-    Set<?> ordered = set instanceof ParsedSet ? HashOrderRestorer.copyToHashSet(set) : set;
+    Set<?> ordered = set instanceof UnorderedSet ? HashOrderRestorer.copyToHashSet(set) : set;
     if (!isHashTable(ordered) && !isHashSetSubclass(ordered)) {
       return ordered;
     }
@@ -216,7 +225,10 @@ public final class ContainerOrder {
     }
 
     private static boolean needsSorting(Set<?> set) {
-      if (set instanceof ParsedSet || isHashTable(set)) {
+      if (set instanceof UnorderedSet<?> unordered && !unordered.isHashTable()) {
+        return true;
+      }
+      if (set instanceof UnorderedSet || isHashTable(set)) {
         return !ElementOrder.haveContentHashes(set);
       }
       return !(set instanceof EnumSet
@@ -286,6 +298,16 @@ public final class ContainerOrder {
     }
 
     private Map<?, ?> orderEntries(Map<?, ?> map, SerializationConfig config) {
+      if (map.getClass() == UnorderedMap.class) {
+        // A decoded map is written like the one that was encoded.
+        return orderEntries(
+            ((UnorderedMap<?, ?>) map).isHashTable()
+                    || map.containsKey(null)
+                    || map.containsValue(null)
+                ? new HashMap<>(map)
+                : Map.copyOf(map),
+            config);
+      }
       if (map.size() > 1
           && KeyEncoding.isActive()
           && (ClassUtil.isJDKClass(type.getRawClass())

@@ -3,6 +3,8 @@ package dev.ebb.json.jackson;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.ebb.api.codec.KeyEncoding;
 import dev.ebb.api.codec.SinkEncoding;
+import dev.ebb.api.codec.UnorderedMap;
+import dev.ebb.api.codec.UnorderedSet;
 import java.lang.reflect.Modifier;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -62,8 +64,8 @@ abstract class OrderingWriter extends StdContainerSerializer<Object> {
         || (!KeyEncoding.isActive()
             && typeSerializer.getTypeIdResolver() instanceof ClassNameIdResolver
             && (Modifier.isPublic(container.getClass().getModifiers())
-                || container instanceof ContainerOrder.ParsedSet
-                || container instanceof ContainerOrder.ParsedMap));
+                || container instanceof UnorderedSet
+                || container instanceof UnorderedMap));
   }
 
   @Override
@@ -127,8 +129,8 @@ abstract class OrderingWriter extends StdContainerSerializer<Object> {
       this.standard = standard;
       this.original =
           switch (original) {
-            case ContainerOrder.ParsedSet<?> _ -> new HashSet<>();
-            case ContainerOrder.ParsedMap<?, ?> _ -> new HashMap<>();
+            case UnorderedSet<?> _ -> new HashSet<>();
+            case UnorderedMap<?, ?> _ -> new HashMap<>();
             default -> original;
           };
     }

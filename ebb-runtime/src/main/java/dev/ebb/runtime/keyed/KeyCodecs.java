@@ -33,7 +33,12 @@ public final class KeyCodecs {
 
   /** Returns a codec that encodes as {@link KeyEncoding} requires. */
   public static <K> Codec<K> toCanonical(Codec<K> codec) {
-    return mayUseFormat(codec) ? new CanonicalCodec<>(codec) : codec;
+    boolean hasObjects =
+        codec
+            .getSchema()
+            .streamParts()
+            .anyMatch(part -> part instanceof Schema.ObjectOf || part instanceof Schema.Dynamic);
+    return hasObjects || mayUseFormat(codec) ? new CanonicalCodec<>(codec) : codec;
   }
 
   /** See {@link Schemas#mayUseFormat}. */

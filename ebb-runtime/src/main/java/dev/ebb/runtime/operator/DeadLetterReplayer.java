@@ -177,8 +177,9 @@ final class DeadLetterReplayer {
   /** Throws if the codec of {@code edge} would read defaults instead of the record's values. */
   private static void requireNoReplacement(Schema written, Edge edge, Role role) {
     Schema expected = edge.input().codec().getSchema();
-    var replacements =
-        new ArrayList<>(new SchemaConversion(written, expected).getProbableRecordRenames());
+    var conversion = new SchemaConversion(written, expected);
+    var replacements = new ArrayList<>(conversion.getProbableRecordRenames());
+    conversion.findClassReplacement().ifPresent(replacements::add);
     replacements.addAll(OutlineComparison.compare(written, expected, role).getReplacements());
     if (!replacements.isEmpty()) {
       throw new IllegalStateException(

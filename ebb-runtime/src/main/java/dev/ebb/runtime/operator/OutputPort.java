@@ -107,13 +107,15 @@ final class OutputPort {
     }
   }
 
-  /** Returns false if a decoded record could iterate over its maps in another order. */
+  /** Returns false if a decoded record could iterate in another order, or share other objects. */
   boolean preservesOrder() {
     return routers.stream()
         .flatMap(partitioner -> Schemas.listParts(partitioner.getCodec().getSchema()))
         .noneMatch(
             part ->
                 part instanceof Schema.MapOf
+                    || part instanceof Schema.ObjectOf
+                    || part instanceof Schema.Dynamic
                     || part instanceof Schema.Document
                     || part instanceof Schema.Opaque);
   }

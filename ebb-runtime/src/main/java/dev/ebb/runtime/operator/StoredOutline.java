@@ -79,7 +79,7 @@ record StoredOutline(String className, List<Part> parts) {
       case ListOf(Schema element) -> new ListOf(mapDocuments(element, mapper));
       case MapOf(Schema key, Schema value) ->
           new MapOf(mapDocuments(key, mapper), mapDocuments(value, mapper));
-      case Schema.Scalar _, Schema.Reference _, Schema.Opaque _ -> schema;
+      default -> schema;
     };
   }
 

@@ -1,10 +1,13 @@
 package dev.ebb.runtime.schema;
 
 import dev.ebb.api.codec.Schema;
+import dev.ebb.api.codec.Schema.Aliased;
+import dev.ebb.api.codec.Schema.Annotated;
 import dev.ebb.api.codec.Schema.ListOf;
 import dev.ebb.api.codec.Schema.MapOf;
 import dev.ebb.api.codec.Schema.Member;
 import dev.ebb.api.codec.Schema.NullableOf;
+import dev.ebb.api.codec.Schema.ObjectOf;
 import dev.ebb.api.codec.Schema.RecordOf;
 import dev.ebb.api.codec.Schema.UnionOf;
 import java.util.List;
@@ -32,7 +35,15 @@ public final class KeySchemas {
 
   /** Cuts each union of {@code stored} to the variant count that it has in {@code next}. */
   private static Schema dropTrailingVariants(Schema stored, Schema next) {
+    if (next instanceof Annotated annotated) {
+      return dropTrailingVariants(stored, annotated.value());
+    }
     return switch (stored) {
+      case Aliased(Schema value, List<String> aliases) ->
+          new Aliased(dropTrailingVariants(value, next), aliases);
+      case Annotated annotated -> dropTrailingVariants(annotated.value(), next);
+      case ObjectOf from when next instanceof ObjectOf to ->
+          new ObjectOf(from.containerName(), dropTrailingVariants(from.content(), to.content()));
       case UnionOf from when next instanceof UnionOf to ->
           new UnionOf(from.typeName(), dropTrailingMembers(from.variants(), to.variants()));
       case RecordOf from

@@ -10,6 +10,7 @@ import dev.ebb.api.codec.Schema.MapOf;
 import dev.ebb.api.codec.Schema.NullableOf;
 import dev.ebb.api.codec.Schema.RecordOf;
 import dev.ebb.api.codec.Schema.UnionOf;
+import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.runtime.schema.Change.Severity;
 import java.util.ArrayList;
 import java.util.List;
@@ -240,7 +241,8 @@ public final class OutlineComparison {
       return;
     }
     for (Node added : later) {
-      if ((added.part.type().equals(removed.part.type()) || removed.readsFrom(added))
+      boolean mayReplace = !ReplayRules.FIXED_FIELD_TYPES.isActive() && !added.isVariant();
+      if ((mayReplace || added.part.type().equals(removed.part.type()) || removed.readsFrom(added))
           && earlier.stream().noneMatch(added::readsFrom)) {
         addReplacement(
             Severity.LOSSY,

@@ -127,7 +127,7 @@ public final class ProbeValues {
     };
   }
 
-  private long drawInteger(Random random) {
+  long drawInteger(Random random) {
     return random.nextBoolean()
         ? numbers.get(random.nextInt(numbers.size())).longValue() + random.nextInt(-1, 2)
         : random.nextLong() >>> random.nextInt(24, Long.SIZE);

@@ -1,14 +1,19 @@
 package dev.ebb.runtime.schema;
 
+import dev.ebb.api.codec.BuiltInType;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.DocumentOutline;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.api.codec.Schema;
+import dev.ebb.api.codec.Schema.Annotated;
+import dev.ebb.api.codec.Schema.BuiltIn;
 import dev.ebb.api.codec.Schema.Document;
+import dev.ebb.api.codec.Schema.Dynamic;
 import dev.ebb.api.codec.Schema.ListOf;
 import dev.ebb.api.codec.Schema.MapOf;
 import dev.ebb.api.codec.Schema.Member;
 import dev.ebb.api.codec.Schema.NullableOf;
+import dev.ebb.api.codec.Schema.ObjectOf;
 import dev.ebb.api.codec.Schema.Opaque;
 import dev.ebb.api.codec.Schema.RecordOf;
 import dev.ebb.api.codec.Schema.Reference;
@@ -31,6 +36,11 @@ public final class SampleEncoder {
   /** Fits every numeric type, and passes most range checks of a record's constructor. */
   private static final int MAX_NUMBER = 90;
 
+  /** After this many references to other types, a nullable one is null. */
+  private static final int MAX_REFERENCE_COUNT = 16;
+
+  private final ResolvedSchema root;
+  private int referenceCount;
   private final Encoder output = new Encoder();
   private final Random random;
 
@@ -39,7 +49,8 @@ public final class SampleEncoder {
 
   private final @Nullable ProbeValues probeValues;
 
-  private SampleEncoder(int sampleIndex, @Nullable ProbeValues probeValues) {
+  private SampleEncoder(Schema schema, int sampleIndex, @Nullable ProbeValues probeValues) {
+    root = new ResolvedSchema(schema);
     this.probeValues = probeValues;
     // Consecutive seeds give nearly equal first values.
     random = new Random(sampleIndex * 0x9E3779B97F4A7C15L);
@@ -54,7 +65,7 @@ public final class SampleEncoder {
   /** Draws the fields from {@code probeValues}, if present. Such a sample must not be stored. */
   public static Optional<Bytes> encodeSample(
       Schema schema, int sampleIndex, @Nullable ProbeValues probeValues) {
-    var encoder = new SampleEncoder(sampleIndex, probeValues);
+    var encoder = new SampleEncoder(schema, sampleIndex, probeValues);
     return encoder.tryWriteValue(schema, "value")
         ? Optional.of(encoder.output.asBytes())
         : Optional.empty();
@@ -65,6 +76,26 @@ public final class SampleEncoder {
       case Scalar scalar when probeValues != null -> {
         probeValues.writeScalar(scalar, random, output);
         yield true;
+      }
+      case ObjectOf(_, Schema content) -> {
+        output.writeSignedVarLong(ObjectOf.DECLARED_KIND);
+        yield tryWriteValue(content, fieldName);
+      }
+      case BuiltIn builtIn -> {
+        BuiltInType type = BuiltInType.of(builtIn);
+        int seed = probeValues == null ? createNumber() : (int) probeValues.drawInteger(random);
+        type.codec().encode(type.sampleFactory().apply(seed), output);
+        yield true;
+      }
+      case Dynamic dynamic -> {
+        output.writeVarLong(dynamic.getVariants().listChildren().indexOf(Scalar.STRING));
+        yield tryWriteValue(Scalar.STRING, fieldName);
+      }
+      case Annotated annotated -> tryWriteValue(annotated.value(), fieldName);
+      case NullableOf(Reference reference) -> {
+        boolean isPresent = referenceCount++ < MAX_REFERENCE_COUNT;
+        output.writeByte(isPresent ? 1 : 0);
+        yield !isPresent || tryWriteValue(root.resolvePart(reference), fieldName);
       }
       case Document(DocumentOutline outline) when probeValues != null -> {
         output.writeBytes(Bytes.encodeUtf8(probeValues.createJson(outline, random)));

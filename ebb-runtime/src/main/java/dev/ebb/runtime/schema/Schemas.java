@@ -1,13 +1,16 @@
 package dev.ebb.runtime.schema;
 
 import dev.ebb.api.codec.Bytes;
-import dev.ebb.api.codec.Encoder;
 import dev.ebb.api.codec.Schema;
+import dev.ebb.api.codec.Schema.Annotated;
+import dev.ebb.api.codec.Schema.BuiltIn;
 import dev.ebb.api.codec.Schema.Document;
+import dev.ebb.api.codec.Schema.Dynamic;
 import dev.ebb.api.codec.Schema.ListOf;
 import dev.ebb.api.codec.Schema.MapOf;
 import dev.ebb.api.codec.Schema.Member;
 import dev.ebb.api.codec.Schema.NullableOf;
+import dev.ebb.api.codec.Schema.ObjectOf;
 import dev.ebb.api.codec.Schema.Opaque;
 import dev.ebb.api.codec.Schema.RecordOf;
 import dev.ebb.api.codec.Schema.Reference;
@@ -17,6 +20,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** What follows from one schema alone. */
@@ -31,29 +35,11 @@ public final class Schemas {
 
   /** Returns {@code schema} and all schemas within it. */
   public static Stream<Schema> listParts(Schema schema) {
-    Stream<Schema> children =
-        switch (schema) {
-          case RecordOf(_, List<Member> fields) -> fields.stream().map(Member::schema);
-          case UnionOf(_, List<Member> variants) -> variants.stream().map(Member::schema);
-          case NullableOf(Schema value) -> Stream.of(value);
-          case ListOf(Schema element) -> Stream.of(element);
-          case MapOf(Schema key, Schema value) -> Stream.of(key, value);
-          case Scalar _, Reference _, Document _, Opaque _ -> Stream.empty();
-        };
-    return Stream.concat(Stream.of(schema), children.flatMap(Schemas::listParts));
+    return schema.streamParts();
   }
 
-  /** Returns what {@code schema} refers to within {@code root}, or itself if it is no reference. */
-  public static Schema resolveReference(Schema schema, Schema root) {
-    return schema instanceof Reference(String typeName)
-        ? listParts(root)
-            .filter(
-                part ->
-                    (part instanceof RecordOf record && record.typeName().equals(typeName))
-                        || (part instanceof UnionOf union && union.typeName().equals(typeName)))
-            .findFirst()
-            .orElseThrow()
-        : schema;
+  static Schema removeAnnotations(Schema schema) {
+    return schema instanceof Annotated annotated ? removeAnnotations(annotated.value()) : schema;
   }
 
   /** Returns the record in {@code root} that is another version of the two given ones. */
@@ -80,10 +66,28 @@ public final class Schemas {
         .findFirst();
   }
 
-  /** Returns the encoding of zero, empty, null or the first variant, or nothing if none applies. */
-  static Optional<Bytes> encodeDefault(Schema schema) {
-    var encoder = new Encoder();
-    return tryWriteDefault(schema, encoder) ? Optional.of(encoder.asBytes()) : Optional.empty();
+  /** Returns zero, empty, null or the first variant, or nothing if none applies. */
+  static Optional<Datum> findDefault(Schema schema) {
+    return switch (schema) {
+      case Scalar scalar -> Optional.of(new Datum.Leaf(getZero(scalar)));
+      case NullableOf _, ListOf _, MapOf _ -> Optional.of(Datum.Sequence.EMPTY);
+      case RecordOf(_, List<Member> fields) -> {
+        List<Datum> defaults =
+            fields.stream().flatMap(field -> findDefault(field.schema()).stream()).toList();
+        yield defaults.size() == fields.size()
+            ? Optional.of(new Datum.Sequence(defaults))
+            : Optional.empty();
+      }
+      case UnionOf(_, List<Member> variants) ->
+          variants.stream()
+              .findFirst()
+              .flatMap(first -> findDefault(first.schema()))
+              .map(value -> new Datum.Variant(0, value));
+      case ObjectOf(_, Schema content) ->
+          findDefault(content).map(value -> new Datum.Instance(ObjectOf.DECLARED_KIND, value));
+      case Annotated annotated -> findDefault(annotated.value());
+      case Reference _, Document _, Opaque _, BuiltIn _, Dynamic _ -> Optional.empty();
+    };
   }
 
   /** Returns the name that a pipeline's author knows the type by. */
@@ -97,31 +101,41 @@ public final class Schemas {
       case ListOf(Schema element) -> "List<" + describeType(element) + ">";
       case MapOf(Schema key, Schema value) ->
           "Map<" + describeType(key) + ", " + describeType(value) + ">";
+      case ObjectOf object ->
+          object.containerName().isEmpty()
+              ? describeType(object.content())
+              : describeContainer(object);
+      case BuiltIn(String typeName) -> removeQualifier(typeName);
+      case Dynamic _ -> "Object";
+      case Annotated annotated -> describeType(annotated.value());
       case Document _ -> "a Format";
       case Opaque _ -> "a custom codec";
     };
   }
 
-  static String removeQualifier(String typeName) {
-    return typeName.substring(Math.max(typeName.lastIndexOf('.'), typeName.lastIndexOf('$')) + 1);
+  public static String removeQualifier(String typeName) {
+    String name = removeTypeArguments(typeName);
+    return name.substring(Math.max(name.lastIndexOf('.'), name.lastIndexOf('$')) + 1);
   }
 
-  private static boolean tryWriteDefault(Schema schema, Encoder encoder) {
-    switch (schema) {
-      case Scalar.FLOAT -> encoder.writeInt(0);
-      case Scalar.DOUBLE, Scalar.FIXED_LONG -> encoder.writeLong(0);
-      case Scalar _, NullableOf _, ListOf _, MapOf _ -> encoder.writeByte(0);
-      case RecordOf(_, List<Member> fields) -> {
-        return fields.stream().allMatch(field -> tryWriteDefault(field.schema(), encoder));
-      }
-      case UnionOf(_, List<Member> variants) -> {
-        encoder.writeByte(0);
-        return !variants.isEmpty() && tryWriteDefault(variants.getFirst().schema(), encoder);
-      }
-      case Reference _, Document _, Opaque _ -> {
-        return false;
-      }
-    }
-    return true;
+  static String removeTypeArguments(String typeName) {
+    return typeName.split("<", 2)[0];
+  }
+
+  /** Omits the nullability, which all elements of such a container have. */
+  private static String describeContainer(ObjectOf container) {
+    return container.content().listChildren().stream()
+        .map(part -> describeType(part instanceof NullableOf(Schema value) ? value : part))
+        .collect(Collectors.joining(", ", container.containerName() + "<", ">"));
+  }
+
+  private static Object getZero(Scalar scalar) {
+    return switch (scalar) {
+      case BOOLEAN -> false;
+      case BYTE, CHAR, SHORT, INT, LONG, FIXED_LONG -> 0L;
+      case FLOAT -> 0f;
+      case DOUBLE -> 0d;
+      case STRING, BYTES -> Bytes.EMPTY;
+    };
   }
 }

@@ -2,7 +2,6 @@ package dev.ebb.runtime.schema;
 
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Decoder;
-import dev.ebb.api.codec.Encoder;
 import dev.ebb.api.codec.Schema;
 import dev.ebb.api.codec.StaleFields;
 import dev.ebb.api.compat.ReplayRules;
@@ -80,9 +79,10 @@ public final class StateSchemas {
         extendHistory(
             histories.getOrDefault(stateName, SchemaHistory.EMPTY), declared, codec.getSchema());
     histories.put(stateName, history);
-    return new TaggedCodec<>(
-        history.revisions().getLast().firstVersion(),
+    return TaggedCodec.create(
+        history,
         codec,
+        /* writesRows= */ stateName.startsWith("value/") && !layout.hasLegacyForm(version),
         new HistoryDecoder<>(tag -> createReader(history, declared, tag, codec)));
   }
 
@@ -222,29 +222,5 @@ public final class StateSchemas {
       }
     }
     return SchemaHistory.EMPTY;
-  }
-
-  private record TaggedCodec<V>(int tag, Codec<V> codec, HistoryDecoder<V> earlierValues)
-      implements Codec<V> {
-    /** Precedes a tag that does not fit in one byte. */
-    private static final byte LONG_TAG_MARKER = 0;
-
-    @Override
-    public void encode(V value, Encoder encoder) {
-      if (tag <= Byte.MAX_VALUE) {
-        encoder.writeByte(tag);
-      } else {
-        encoder.writeByte(LONG_TAG_MARKER);
-        encoder.writeVarLong(tag);
-      }
-      codec.encode(value, encoder);
-    }
-
-    @Override
-    public V decode(Decoder decoder) {
-      byte firstByte = decoder.readByte();
-      int storedTag = firstByte == LONG_TAG_MARKER ? (int) decoder.readVarLong() : firstByte;
-      return storedTag == tag ? codec.decode(decoder) : earlierValues.decode(storedTag, decoder);
-    }
   }
 }

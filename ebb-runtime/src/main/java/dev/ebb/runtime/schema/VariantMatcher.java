@@ -1,5 +1,6 @@
 package dev.ebb.runtime.schema;
 
+import dev.ebb.api.codec.Schema;
 import dev.ebb.api.codec.Schema.Member;
 import dev.ebb.api.codec.Schema.RecordOf;
 import dev.ebb.api.codec.Schema.Reference;
@@ -52,7 +53,8 @@ final class VariantMatcher {
 
   private static List<String> splitQualifiedName(Member variant) {
     String typeName =
-        switch (variant.schema()) {
+        switch (Schemas.removeAnnotations(variant.schema())) {
+          case Schema.ObjectOf(_, RecordOf record) -> record.typeName();
           case RecordOf record -> record.typeName();
           case UnionOf union -> union.typeName();
           case Reference reference -> reference.typeName();

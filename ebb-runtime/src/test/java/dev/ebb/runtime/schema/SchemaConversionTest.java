@@ -80,7 +80,7 @@ final class SchemaConversionTest {
 
     record Square(int side) implements Shape {}
 
-    record Count(long total) {}
+    record Count(String total) {}
 
     record Timed(Duration timeout, int attemptCount) {}
   }
@@ -166,14 +166,14 @@ final class SchemaConversionTest {
   @Test
   void reportsAChangedType() {
     assertIncompatible(
-        "field Count.total changes from int to long",
+        "field Count.total changes from int to string",
         Codecs.ofRecord(Before.Count.class),
         Codecs.ofRecord(After.Count.class));
     assertIncompatible(
         "the type changes from Circle to Square",
         Codecs.ofRecord(Before.Circle.class),
         Codecs.ofRecord(After.Square.class));
-    assertIncompatible("the type changes from long to a Format", Codecs.LONG, Format.TEXT);
+    assertIncompatible("the type changes from long to string", Codecs.LONG, Format.TEXT);
     assertIncompatible(
         "field id changes from int to String",
         Format.TEXT.withStoredForm(_ -> "", Map.of("id", "int")),

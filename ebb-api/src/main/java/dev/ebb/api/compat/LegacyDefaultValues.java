@@ -1,8 +1,7 @@
-package dev.ebb.api.state;
+package dev.ebb.api.compat;
 
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
-import dev.ebb.api.compat.ReplayRules;
 import java.lang.reflect.Array;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
@@ -32,11 +31,11 @@ import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
 /**
- * Gives each key its own copy of a default value. Copying part by part keeps a list modifiable and
- * an immutable constant identical, and allows a default that the codec rejects. Only a value with a
- * part of an unknown class is copied through the codec.
+ * Copies default values as the first three releases did. Copying part by part keeps a list
+ * modifiable and an immutable constant identical, and allows a default that the codec rejects. Only
+ * a value with a part of an unknown class is copied through the codec.
  */
-final class DefaultValues {
+public final class LegacyDefaultValues {
   private static final Set<Class<?>> IMMUTABLE_CLASSES =
       Set.of(
           Boolean.class,
@@ -70,10 +69,10 @@ final class DefaultValues {
   private static final Map<Object, Supplier<?>> FACTORIES_BY_SHARED_VALUE =
       Collections.synchronizedMap(new IdentityHashMap<>());
 
-  private DefaultValues() {}
+  private LegacyDefaultValues() {}
 
   @SuppressWarnings("unchecked") // A copy has the class of its original.
-  static <V> Supplier<V> createFactory(V value, Codec<V> codec) {
+  public static <V> Supplier<V> createFactory(V value, Codec<V> codec) {
     Supplier<V> factory = createCopyFactory(value, codec);
     if (isImmutable(value) || !isImmutable(value, /* isShallow= */ true)) {
       return factory;
@@ -181,9 +180,10 @@ final class DefaultValues {
   private static boolean isConstantMapValue(Object value) {
     return switch (value) {
       case null -> false; // copyOf would throw.
-      case Optional<?> optional -> optional.stream().allMatch(DefaultValues::isConstantMapValue);
+      case Optional<?> optional ->
+          optional.stream().allMatch(LegacyDefaultValues::isConstantMapValue);
       case Collection<?> elements ->
-          elements.stream().allMatch(DefaultValues::isConstantMapValue)
+          elements.stream().allMatch(LegacyDefaultValues::isConstantMapValue)
               && (CONSTANT_COLLECTION_CLASSES.contains(elements.getClass())
                   || List.copyOf(elements) == elements
                   || Set.copyOf(elements) == elements);
@@ -201,7 +201,7 @@ final class DefaultValues {
   private static Optional<Supplier<Object>> combineParts(
       Collection<?> parts, Function<List<Object>, Object> combiner) {
     List<Supplier<Object>> factories =
-        parts.stream().map(DefaultValues::findFactory).flatMap(Optional::stream).toList();
+        parts.stream().map(LegacyDefaultValues::findFactory).flatMap(Optional::stream).toList();
     return factories.size() == parts.size()
         ? Optional.of(() -> combiner.apply(factories.stream().map(Supplier::get).toList()))
         : Optional.empty();

@@ -1,0 +1,158 @@
+package dev.ebb.api.codec;
+
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The objects of the one value that an {@link Encoder} or a {@link Decoder} is working on. */
+final class ObjectTable {
+  /** Jackson's default limit, so that every parsed message fits. */
+  static final int MAX_DEPTH = 500;
+
+  /** Bounds an encoding without references, which is exponential for some graphs. */
+  private static final int MAX_UNSHARED_OBJECT_COUNT = 1 << 24;
+
+  /** A written object. One that is declared with several types has an entry for each. */
+  static final class Entry {
+    final Object codec;
+    final int index;
+    @Nullable Entry previous;
+    boolean isComplete;
+
+    private Entry(Object codec, int index) {
+      this.codec = codec;
+      this.index = index;
+    }
+  }
+
+  /** Gives the outermost of nested codecs a table. */
+  record Scope(Codec<Object> codec, Supplier<Schema> schema) implements Codec<Object> {
+    @Override
+    public void encode(Object value, Encoder encoder) {
+      ObjectTable outer = encoder.objects;
+      if (outer == null) {
+        boolean isKey = KeyEncoding.isActive();
+        encoder.objects = new ObjectTable(isKey, /* isSharing= */ !isKey, 0);
+      }
+      try {
+        codec.encode(value, encoder);
+      } finally {
+        encoder.objects = outer;
+      }
+    }
+
+    @Override
+    public Object decode(Decoder decoder) {
+      ObjectTable outer = decoder.objects;
+      if (outer == null) {
+        decoder.objects = new ObjectTable(/* isKey= */ false, /* isSharing= */ true, 0);
+      }
+      try {
+        return codec.decode(decoder);
+      } finally {
+        decoder.objects = outer;
+      }
+    }
+
+    @Override
+    public Schema getSchema() {
+      return schema.get();
+    }
+  }
+
+  final boolean isKey;
+  final boolean isSharing;
+
+  /** Counts the references to objects that were incomplete. */
+  int cycleCount;
+
+  private final List<@Nullable Object> decodedObjects = new ArrayList<>();
+  private @Nullable IdentityHashMap<Object, Entry> entries;
+  private int writtenCount;
+  private int depth;
+
+  private ObjectTable(boolean isKey, boolean isSharing, int depth) {
+    this.isKey = isKey;
+    this.isSharing = isSharing;
+    this.depth = depth;
+  }
+
+  static ObjectTable of(Encoder encoder) {
+    return Objects.requireNonNull(encoder.objects);
+  }
+
+  static ObjectTable of(Decoder decoder) {
+    return Objects.requireNonNull(decoder.objects);
+  }
+
+  /** Returns an encoder whose bytes contain no references, and so can be compared and moved. */
+  Encoder createUnsharedEncoder() {
+    var encoder = new Encoder();
+    encoder.objects = isSharing ? new ObjectTable(isKey, /* isSharing= */ false, depth) : this;
+    return encoder;
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  @Nullable Entry findEntry(Object value, Object codec) {
+    Entry entry = entries == null ? null : entries.get(value);
+    while (entry != null && entry.codec != codec) {
+      entry = entry.previous;
+    }
+    return entry;
+  }
+
+  /** Counts a written object. Only a {@code sharedValue} can be found again. */
+  Entry addEntry(@Nullable Object sharedValue, Object codec) {
+    var entry = new Entry(codec, writtenCount++);
+    if (isSharing && sharedValue != null) {
+      if (entries == null) {
+        entries = new IdentityHashMap<>(4);
+      }
+      entry.previous = entries.put(sharedValue, entry);
+    } else if (writtenCount > MAX_UNSHARED_OBJECT_COUNT) {
+      throw new IllegalArgumentException(
+          "the value expands to more than " + MAX_UNSHARED_OBJECT_COUNT + " objects");
+    }
+    return entry;
+  }
+
+  int getDistance(Entry entry) {
+    return writtenCount - entry.index;
+  }
+
+  /** Counts a decoded object, and returns its index for {@link #setObject}. */
+  int reserveIndex() {
+    decodedObjects.add(null);
+    return decodedObjects.size() - 1;
+  }
+
+  void setObject(int index, Object value) {
+    decodedObjects.set(index, value);
+  }
+
+  Object getObject(int distance) {
+    int index = decodedObjects.size() - distance;
+    Object value = index >= 0 && distance > 0 ? decodedObjects.get(index) : null;
+    if (value == null) {
+      throw new DecodingException("no object precedes a reference by the distance " + distance);
+    }
+    return value;
+  }
+
+  /** A failure discards the table, so it needs no {@link #exitLevel}. */
+  void enterLevel(String path) {
+    if (++depth > MAX_DEPTH) {
+      throw new UnsupportedTypeException(
+          path,
+          "it is nested deeper than %d levels, or has a cycle within a key or a set"
+              .formatted(MAX_DEPTH));
+    }
+  }
+
+  void exitLevel() {
+    depth--;
+  }
+}

@@ -1,0 +1,129 @@
+package dev.ebb.runtime.schema;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.codec.Codec;
+import dev.ebb.api.codec.Codecs;
+import dev.ebb.api.codec.Decoder;
+import dev.ebb.api.codec.DecodingException;
+import java.math.BigDecimal;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+@SuppressWarnings("UnusedVariable") // Codecs read the fields.
+final class FieldConversionTest {
+  private interface Before {
+    record Price(int cents, float weight, double rate, @Nullable Long stock) {}
+
+    record Payment(int amount) {}
+
+    final class Stop {
+      int parcelCount;
+    }
+
+    record Trip(Stop first, List<Stop> stops, Map<String, Stop> stopsByName) {}
+
+    record Click(String page) {}
+  }
+
+  private interface After {
+    record Price(Long cents, double weight, BigDecimal rate, long stock) {}
+
+    record Payment(long cents) {}
+
+    final class Stop {
+      boolean isLate;
+      long parcelCount;
+    }
+
+    record Trip(Map<String, Stop> stopsByName, Deque<Stop> stops) {}
+
+    sealed interface Event {}
+
+    record View() implements Event {}
+
+    final class Click implements Event {
+      @Nullable String page;
+    }
+  }
+
+  @Test
+  void convertsNumbersAndNullabilityInBothDirections() {
+    var before = new Before.Price(-7, 0.1f, 2.5, 3L);
+    var after = new After.Price(-7L, 0.1, new BigDecimal("2.5"), 3);
+
+    assertThat(convertValue(before, After.Price.class)).isEqualTo(after);
+    assertThat(convertValue(after, Before.Price.class)).isEqualTo(before);
+    assertThat(compareTypes(Before.Price.class, After.Price.class).getChanges())
+        .filteredOn(change -> change.severity() != Change.Severity.COMPATIBLE)
+        .containsExactly(
+            new Change(Change.Severity.LOSSY, "field Price.stock is no longer nullable"));
+  }
+
+  @Test
+  void failsForValueThatTheNewTypeLacks() {
+    assertThatThrownBy(() -> convertValue(new Before.Price(1, 1, 1, null), After.Price.class))
+        .hasMessageContaining("field Price.stock is no longer nullable");
+    assertThatThrownBy(
+            () -> convertValue(new After.Price(1L << 32, 1, BigDecimal.ONE, 1), Before.Price.class))
+        .hasMessageContaining("field Price.cents changes from long to int");
+    assertThatThrownBy(
+            () -> convertValue(new After.Price(1L, Math.PI, BigDecimal.ONE, 1), Before.Price.class))
+        .hasMessageContaining("field Price.weight changes from double to float");
+  }
+
+  @Test
+  void reportsRenameThatAlsoChangesTheType() {
+    assertThat(compareTypes(Before.Payment.class, After.Payment.class).getProbableRenames())
+        .containsExactly("field Payment.amount is replaced by cents");
+  }
+
+  @Test
+  void keepsObjectSharedAfterRemovalOfItsFirstUse() {
+    var stop = new Before.Stop();
+    stop.parcelCount = 4;
+
+    After.Trip trip =
+        convertValue(
+            new Before.Trip(stop, List.of(new Before.Stop(), stop), Map.of("a", stop)),
+            After.Trip.class);
+
+    assertThat(trip.stops.getLast()).isSameAs(trip.stopsByName.get("a"));
+    assertThat(trip.stops).extracting(each -> each.parcelCount).containsExactly(0L, 4L);
+  }
+
+  @Test
+  void convertsRecordToSubclassAndBack() {
+    var click = (After.Click) convertValue(new Before.Click("home"), After.Event.class);
+    Codec<After.Event> events = Codecs.ofFields(After.Event.class);
+    Function<Decoder, Before.Click> reader =
+        SchemaConversion.createReader(events.getSchema(), Codecs.ofFields(Before.Click.class));
+
+    assertThat(click.page).isEqualTo("home");
+    assertThat(reader.apply(createInput(events, click))).isEqualTo(new Before.Click("home"));
+    assertThatThrownBy(() -> reader.apply(createInput(events, new After.View())))
+        .isInstanceOf(DecodingException.class);
+  }
+
+  private static SchemaConversion compareTypes(Class<?> before, Class<?> after) {
+    return new SchemaConversion(
+        Codecs.ofFields(before).getSchema(), Codecs.ofFields(after).getSchema());
+  }
+
+  @SuppressWarnings("unchecked") // It is the value's class.
+  private static <A> A convertValue(Object value, Class<A> type) {
+    Codec<Object> before = Codecs.ofFields((Class<Object>) value.getClass());
+    return SchemaConversion.createReader(before.getSchema(), Codecs.ofFields(type))
+        .apply(createInput(before, value));
+  }
+
+  private static <T> Decoder createInput(Codec<T> codec, T value) {
+    return new Decoder(Bytes.wrap(codec.toByteArray(value)));
+  }
+}
