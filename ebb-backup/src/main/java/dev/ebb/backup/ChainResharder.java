@@ -11,6 +11,7 @@ import dev.ebb.runtime.graph.Chain;
 import dev.ebb.runtime.keyed.EntryResharder;
 import dev.ebb.runtime.keyed.TaskState;
 import dev.ebb.runtime.keyed.compat.StateUpgrade;
+import dev.ebb.runtime.operator.CounterTable;
 import dev.ebb.runtime.operator.EventTimeTables;
 import dev.ebb.runtime.operator.HeldRecordResharder;
 import dev.ebb.runtime.operator.HeldRecords;
@@ -41,6 +42,7 @@ final class ChainResharder {
   private final Path directory;
   private final List<String> tableNames;
   private final SpillFiles spill;
+  private final CounterTable.Resharder counters;
   private final ProducerResharder producers = new ProducerResharder();
 
   /** By table, and then by old shard. */
@@ -60,6 +62,7 @@ final class ChainResharder {
                     Stream.of(List.of(StoredProducers.TABLE_NAME)))
                 .toList());
     spill = new SpillFiles(directory, shardCount);
+    counters = new CounterTable.Resharder(tableNames, shardCount, spill);
   }
 
   /** Writes the runs and the manifest of each new shard. */
@@ -123,6 +126,8 @@ final class ChainResharder {
                 eventTimeValues
                     .computeIfAbsent(tableName, _ -> new HashMap<>())
                     .put(old.id().shard(), value.toByteArray());
+              } else if (tableName.equals(CounterTable.TABLE_NAME)) {
+                counters.moveEntry(old.id().shard(), value);
               } else if (ReplicatedTables.containsTable(tableName)) {
                 if (old.id().shard() == 0 || !ReplicatedTables.isInEveryShard(tableName)) {
                   spillToAllShards(tableName, key, value);

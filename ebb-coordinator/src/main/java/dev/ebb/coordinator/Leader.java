@@ -174,6 +174,7 @@ final class Leader implements AutoCloseable {
     recovery.findStartupWait(createPolicy().minWorkers()).ifPresent(waits::add);
     waits.addAll(detector.describeWaits());
     monitor.describeWait().ifPresent(waits::add);
+    waits.addAll(monitor.sumCounters().describeOverflows());
     waits.addAll(logMaintenance.describeWaits());
     waits.addAll(scaler.describeWaits());
     waits.addAll(migrations.describeWaits());

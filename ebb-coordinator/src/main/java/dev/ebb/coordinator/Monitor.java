@@ -30,6 +30,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -51,7 +52,7 @@ final class Monitor {
   private final Timeline timeline;
   private final EventRecorder events;
   private final Sampler sampler;
-  private final Counters counters = new Counters();
+  private final Map<TaskId, List<Counters.Count>> countsByTask = new TreeMap<>();
 
   /** Kept while a task has no report, so that a chain's count does not fall in a migration. */
   private final Map<TaskId, Long> deadLetterCounts = new HashMap<>();
@@ -125,7 +126,9 @@ final class Monitor {
     for (TaskReport task : report.tasks()) {
       inputRecords += task.ingressRecords();
       events.recordTask(task);
-      task.progress().newCounts().forEach(counters::addCount);
+      if (task.phase() == Phase.RUNNING && !task.progress().counts().isEmpty()) {
+        countsByTask.put(task.task(), task.progress().counts());
+      }
       if (task.phase() == Phase.RUNNING) {
         deadLetterCounts.put(task.task(), task.deadLetterCount());
       } else if (task.phase() == Phase.MIGRATING) {
@@ -177,7 +180,13 @@ final class Monitor {
             .mapToObj(chain -> summarizeChain(chain, chains.get(chain), routes))
             .toList(),
         routes.stream().map(this::summarizeTask).toList(),
-        counters.listCounts());
+        sumCounters().listCounts());
+  }
+
+  Counters sumCounters() {
+    var counters = new Counters();
+    countsByTask.values().forEach(counts -> counts.forEach(counters::addCount));
+    return counters;
   }
 
   private ClusterOverview.Chain summarizeChain(

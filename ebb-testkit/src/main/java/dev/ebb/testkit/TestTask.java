@@ -8,6 +8,7 @@ import dev.ebb.runtime.graph.Topology;
 import dev.ebb.runtime.keyed.TaskState;
 import dev.ebb.runtime.operator.ChainExecutor;
 import dev.ebb.runtime.operator.ChainOutput;
+import dev.ebb.runtime.operator.CounterTable;
 import dev.ebb.runtime.operator.EventTimeTables;
 import dev.ebb.runtime.operator.SourceReport;
 import dev.ebb.runtime.watermark.LinkWatermark;
@@ -62,13 +63,15 @@ final class TestTask {
     return Objects.requireNonNull(executor.createWatermarkReport());
   }
 
-  /** Leaves out the watermarks, which belong to no key and never go away. */
+  /** Leaves out the watermarks and counters, which belong to no key and never go away. */
   int getStateEntryCount() {
+
     List<String> tableNames = state.getTableNames();
     var entryTables = new ArrayList<String>();
     store.forEachCommitted(
         (key, _) -> entryTables.add(tableNames.get((int) new Decoder(key).readVarLong())));
     entryTables.removeIf(EventTimeTables::containsTable);
+    entryTables.removeIf(CounterTable.TABLE_NAME::equals);
     return entryTables.size();
   }
 

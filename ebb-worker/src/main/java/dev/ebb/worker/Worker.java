@@ -27,6 +27,7 @@ import dev.ebb.worker.ownership.CutService;
 import dev.ebb.worker.ownership.TaskTable;
 import dev.ebb.worker.ownership.WorkerServices;
 import dev.ebb.worker.serving.IsolationDetector;
+import dev.ebb.worker.serving.ReadBarrier;
 import dev.ebb.worker.serving.StateReader;
 import dev.ebb.worker.serving.WorkerTopicService;
 import dev.ebb.worker.task.BufferLimits;
@@ -65,6 +66,7 @@ public final class Worker implements AutoCloseable {
   private final InputProbe inputProbe;
   private final WorkerServices services;
   private final GroupCommit groupCommit;
+  private final ReadBarrier readBarrier;
   private final Handoffs handoffs;
   private final WatermarkExchange watermarks;
   private final TaskTable table;
@@ -101,6 +103,7 @@ public final class Worker implements AutoCloseable {
     services = createServices(environment, versions);
     TaskServices taskServices = services.taskServices();
     groupCommit = taskServices.groupCommit();
+    readBarrier = new ReadBarrier(loop, groupCommit);
     ticker = new Ticker(loop, control::getTickSchedule, groupCommit, this::tick);
     table = new TaskTable(services, environment.checkpointInterval());
     handoffs =
@@ -124,7 +127,14 @@ public final class Worker implements AutoCloseable {
         loop.schedulePeriodically(IsolationDetector.CHECK_INTERVAL, isolation::checkConnectivity);
     topicService =
         new WorkerTopicService(
-            loop, control, table, isolation, taskServices.metrics(), ticker, taskServices.tracer());
+            loop,
+            control,
+            table,
+            readBarrier,
+            isolation,
+            taskServices.metrics(),
+            ticker,
+            taskServices.tracer());
     reporting = new AlignedTimer(loop, REPORT_INTERVAL, this::publishReport);
     rollout = new Rollout(services, table, topicService::updateTopics, this::close);
     rollout.followDeployment();
@@ -145,7 +155,7 @@ public final class Worker implements AutoCloseable {
   }
 
   public StateReader getStateReader() {
-    return new StateReader(services.taskServices().versions(), table, groupCommit);
+    return new StateReader(services.taskServices().versions(), table, readBarrier);
   }
 
   @Override
@@ -161,6 +171,7 @@ public final class Worker implements AutoCloseable {
     inputProbe.close();
     rollout.close();
     topicService.close();
+    readBarrier.close();
     table.close();
     warmUp.close();
     migrations.close();

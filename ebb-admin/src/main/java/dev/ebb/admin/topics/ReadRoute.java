@@ -103,8 +103,7 @@ public final class ReadRoute {
     var reader = new TopicReader(client, topic, parseOffsets(body, topic));
     reads.acquireUninterruptibly();
     try {
-      return createResponse(
-          reader.readPage(/* mayBeForeign= */ body.clusterId() == null), clusterId);
+      return createResponse(reader.readPage(), clusterId);
     } finally {
       reads.release();
     }

@@ -11,7 +11,7 @@ public record TaskProgress(
     List<Source> sources,
     List<StageWatermark> watermarks,
     List<Output> outputs,
-    List<Counters.Count> newCounts) {
+    List<Counters.Count> counts) {
   public static final TaskProgress EMPTY =
       new TaskProgress(List.of(), List.of(), List.of(), List.of());
 

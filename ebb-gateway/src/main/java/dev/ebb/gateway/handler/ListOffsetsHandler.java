@@ -118,7 +118,7 @@ public final class ListOffsetsHandler {
       return result -> {
         switch (result) {
           case FetchResult.Records records -> onRecords.accept(records);
-          case FetchResult.NotLeader _, FetchResult.ForeignOffset _ ->
+          case FetchResult.NotLeader _, FetchResult.ForeignOffset _, FetchResult.BeyondEnd _ ->
               partition.setErrorCode(Errors.NOT_LEADER_OR_FOLLOWER.code());
         }
         completeStep();

@@ -102,6 +102,7 @@ final class PartitionReader {
                 addRecords(records, size + readLimit, isResponseEmpty);
             case FetchResult.NotLeader() -> findNewLeader();
             case FetchResult.ForeignOffset() -> refuseOffset();
+            case FetchResult.BeyondEnd() -> reportOutOfRange();
           }
           onRead.accept(size - previousSize);
         });
@@ -127,8 +128,7 @@ final class PartitionReader {
         .setLastStableOffset(records.endOffset());
     if (getNextOffset() < records.startOffset()) {
       // Safe even from a stale owner, whose start offset can only be lower than the true one.
-      error = Errors.OFFSET_OUT_OF_RANGE;
-      state = State.FINISHED;
+      reportOutOfRange();
       return;
     }
     error = Errors.NONE;
@@ -172,6 +172,11 @@ final class PartitionReader {
         allowsForeignOffsetRetry.getAsBoolean()
             ? Errors.NOT_LEADER_OR_FOLLOWER
             : Errors.POLICY_VIOLATION;
+  }
+
+  private void reportOutOfRange() {
+    error = Errors.OFFSET_OUT_OF_RANGE;
+    state = State.FINISHED;
   }
 
   private long getNextOffset() {

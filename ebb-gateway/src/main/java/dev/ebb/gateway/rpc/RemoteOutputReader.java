@@ -82,6 +82,7 @@ final class RemoteOutputReader implements OutputReader {
                 switch (answer) {
                   case RpcMessage.Fetched(FetchResult.Records records) -> records;
                   case RpcMessage.ForeignOffset() -> new FetchResult.ForeignOffset();
+                  case RpcMessage.BeyondEnd() -> new FetchResult.BeyondEnd();
                   default -> new FetchResult.NotLeader();
                 }));
   }

@@ -80,6 +80,9 @@ public record RpcMessage(long requestId, Body body) {
   /** Replaces {@link Fetched} for a {@link FetchResult.ForeignOffset}. */
   public record ForeignOffset() implements Body {}
 
+  /** Replaces {@link Fetched} for a {@link FetchResult.BeyondEnd}. */
+  public record BeyondEnd() implements Body {}
+
   public record State(String json) implements Body {}
 
   public record DeadLetterStateList(List<DeadLetterState> states) implements Body {}

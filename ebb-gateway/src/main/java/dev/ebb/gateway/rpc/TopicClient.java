@@ -150,11 +150,6 @@ public final class TopicClient {
     return connections.send(topic.partitions().get(partition).owner(), request);
   }
 
-  /** Returns whether the leading coordinator confirms that {@code worker} is not fenced. */
-  boolean isLiveWorker(Address worker) {
-    return fetchWorkers(Member::isRunning).exceptionally(_ -> List.of()).join().contains(worker);
-  }
-
   /** Waits briefly, and has the next {@link #getLayout} ask another worker. */
   void prepareRetry() {
     cachedLayout = null;

@@ -1,7 +1,6 @@
 package dev.ebb.gateway.rpc;
 
 import dev.ebb.api.Message;
-import dev.ebb.cluster.Address;
 import dev.ebb.gateway.batch.BatchEncoder;
 import dev.ebb.gateway.rpc.RpcException.Kind;
 import dev.ebb.gateway.rpc.RpcMessage.Body;
@@ -71,14 +70,10 @@ public final class TopicReader {
   /**
    * Reads the partitions that are available. It throws rather than leave a {@link #LATEST_OFFSET}
    * to a later read, which would find a later end.
-   *
-   * @param mayBeForeign whether the offsets may be those of another cluster
    */
-  public Page readPage(boolean mayBeForeign) {
+  public Page readPage() {
     findEndOffsets();
-    if (mayBeForeign) {
-      endOffsets.forEach(this::requireExistingOffset);
-    }
+    endOffsets.forEach(this::requireExistingOffset);
     // A random start keeps busy partitions from filling every page.
     int start = ThreadLocalRandom.current().nextInt(offsets.size());
     long deadlineNanos = client.getNanoTime() + MAX_FETCH_TIME.toNanos();
@@ -131,25 +126,16 @@ public final class TopicReader {
         });
   }
 
-  /** Only an owner that has been replaced without knowing it can be behind a reader. */
   private void requireExistingOffset(int partition, long endOffset) {
-    Address owner = topic.partitions().get(partition).owner();
+    // An offset after the last record may also be in a gap.
     if (offsets.get(partition) > endOffset
-        && !isInGap(partition)
-        && owner != null
-        && client.isLiveWorker(owner)) {
+        && fetchRecords(partition, 1) instanceof RpcMessage.BeyondEnd) {
       throw new RpcException(
           Kind.CONFLICT,
           ("offset %d is beyond the end %d of partition %d, as after a restore: read from the"
                   + " beginning or the end")
               .formatted(offsets.get(partition), endOffset, partition));
     }
-  }
-
-  private boolean isInGap(int partition) {
-    long offset = offsets.get(partition);
-    return fetchRecords(partition, 1) instanceof RpcMessage.Fetched(FetchResult.Records fetched)
-        && fetched.endOffset() >= offset;
   }
 
   /** Returns false if the page is full. */

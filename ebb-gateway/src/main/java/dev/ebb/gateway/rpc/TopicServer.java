@@ -171,6 +171,7 @@ public final class TopicServer implements Receiver<RpcMessage> {
                 switch (result) {
                   case FetchResult.Records records -> new RpcMessage.Fetched(records);
                   case FetchResult.ForeignOffset() -> new RpcMessage.ForeignOffset();
+                  case FetchResult.BeyondEnd() -> new RpcMessage.BeyondEnd();
                   case FetchResult.NotLeader() -> UNAVAILABLE;
                 }));
   }

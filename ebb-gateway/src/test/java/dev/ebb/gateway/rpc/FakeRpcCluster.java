@@ -40,7 +40,6 @@ final class FakeRpcCluster implements AutoCloseable {
   private final TopicClient client =
       new TopicClient(
           loop, network, new CoordinatorList(Map.of(new NodeId(1), network.getAddress())));
-  private volatile Member.Status workerStatus = Member.Status.ACTIVE;
 
   FakeRpcCluster(int partitionCount, UnaryOperator<Body> worker) throws IOException {
     var topic =
@@ -75,11 +74,6 @@ final class FakeRpcCluster implements AutoCloseable {
     CompletableFuture.runAsync(coordinator::cancel, loop).join();
   }
 
-  /** Fences the worker, which goes on answering. */
-  void fenceWorker() {
-    workerStatus = Member.Status.FENCED;
-  }
-
   @Override
   public void close() {
     network.close();
@@ -107,7 +101,7 @@ final class FakeRpcCluster implements AutoCloseable {
     var update =
         new ControlMessage.Update(
             new HistoryPosition("cluster", 1, 1),
-            List.of(new Member(descriptor, 1, workerStatus)),
+            List.of(new Member(descriptor, 1, Member.Status.ACTIVE)),
             List.of(),
             List.of(),
             0,

@@ -29,6 +29,7 @@ class TopicReaderTest {
   private volatile List<Message> messages = createMessages(3, 10);
 
   private volatile boolean isRenumbered;
+  private volatile boolean isOwnerReplaced;
   private FakeRpcCluster cluster;
 
   @BeforeEach
@@ -83,7 +84,7 @@ class TopicReaderTest {
     List<Long> offsets = Collections.nCopies(PARTITION_COUNT, TopicReader.EARLIEST_OFFSET);
 
     for (boolean isAtEnd = false; !isAtEnd; ) {
-      TopicReader.Page page = createReader(offsets).readPage(false);
+      TopicReader.Page page = createReader(offsets).readPage();
       assertThat(page.records().size()).isLessThanOrEqualTo(TopicReader.MAX_PAGE_BYTES / 300_000);
       page.records().forEach(each -> records.add(each.partition() + ":" + each.offset()));
       offsets = page.nextOffsets();
@@ -109,8 +110,7 @@ class TopicReaderTest {
 
   @Test
   void waitsAtAnOffsetBeyondTheEndOfAReplacedOwner() {
-    cluster.getClient().getLayout();
-    cluster.fenceWorker();
+    isOwnerReplaced = true;
 
     assertThat(readPage(4).nextOffsets()).containsOnly(4L);
   }
@@ -126,7 +126,7 @@ class TopicReaderTest {
   }
 
   private TopicReader.Page readPage(long offset) {
-    return createReader(Collections.nCopies(PARTITION_COUNT, offset)).readPage(true);
+    return createReader(Collections.nCopies(PARTITION_COUNT, offset)).readPage();
   }
 
   private TopicReader createReader(List<Long> offsets) {
@@ -140,9 +140,10 @@ class TopicReaderTest {
       if (isRenumbered) {
         return new RpcMessage.ForeignOffset();
       }
-      return fetch.offset() > messages.size()
-          ? new RpcMessage.Unavailable()
-          : createAnswer(fetch.partition(), (int) fetch.offset());
+      if (fetch.offset() > messages.size()) {
+        return isOwnerReplaced ? new RpcMessage.Unavailable() : new RpcMessage.BeyondEnd();
+      }
+      return createAnswer(fetch.partition(), (int) fetch.offset());
     }
     return createAnswer(((RpcMessage.FindOffset) request).partition(), messages.size());
   }

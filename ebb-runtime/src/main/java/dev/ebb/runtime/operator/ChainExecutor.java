@@ -53,6 +53,7 @@ public final class ChainExecutor {
   private final @Nullable ParsePrefix prefix;
   private final Decoder decoder = new Decoder(Bytes.EMPTY);
   private final CombineStages combineStages;
+  private final CounterTable counters;
   private ChainWatermarks watermarks;
 
   /** The operators that wait in mid-batch for the later ones to take their outputs, ascending. */
@@ -120,6 +121,7 @@ public final class ChainExecutor {
     chain.heldRecordReceiver = replayer::replayRecord;
     abandonedRecords = new AbandonedRecords(chain, operators);
     combineStages = new CombineStages(chain, operators, combineBuffers);
+    counters = new CounterTable(chain.state);
   }
 
   public Topology getTopology() {
@@ -256,6 +258,11 @@ public final class ChainExecutor {
           return true;
         });
     chain.output.getQueues().forEach(OutputQueue::storeAllChunks);
+    if (!chain.isSpeculative) {
+      for (Operator operator : operators) {
+        operator.collectCounts(counters::addCount);
+      }
+    }
   }
 
   /**
@@ -405,6 +412,7 @@ public final class ChainExecutor {
       watermarks.forEach(StageWatermark::loadTime);
       Arrays.stream(operators).forEach(Operator::loadState);
       chain.output.getQueues().forEach(OutputQueue::loadBounds);
+      counters.loadTotals();
       isLoaded = true;
     }
     chain.output.getQueues().forEach(OutputQueue::releaseRecords);
@@ -493,11 +501,9 @@ public final class ChainExecutor {
     return Math.min(getEarliestTimerMs(), watermarks.getWakeupTimeMs());
   }
 
-  /** Adds what the current block has counted to {@code target}. */
-  public void collectCounts(Counters target) {
-    for (Operator operator : operators) {
-      operator.collectCounts(target);
-    }
+  /** Returns the task's totals, or nothing before the first block. */
+  public List<Counters.Count> listCounts() {
+    return counters.listTotals();
   }
 
   public List<TaskProgress.Source> describeSources(long nowMs) {

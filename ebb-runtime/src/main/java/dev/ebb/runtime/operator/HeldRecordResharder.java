@@ -90,7 +90,7 @@ public final class HeldRecordResharder {
         .orElse(0);
   }
 
-  private static Bytes encodeKey(long... fields) {
+  static Bytes encodeKey(long... fields) {
     var key = new Encoder();
     for (long field : fields) {
       key.writeVarLong(field);

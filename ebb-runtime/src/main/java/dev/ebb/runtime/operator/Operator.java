@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -354,7 +355,7 @@ abstract class Operator implements Context<Object>, CallSite {
     counters.incrementCounter(name, amount, callNumber);
   }
 
-  final void collectCounts(Counters target) {
+  final void collectCounts(Consumer<Counters.Count> target) {
     if (counters != null) {
       counters.collectCounts(stage.name(), target);
     }

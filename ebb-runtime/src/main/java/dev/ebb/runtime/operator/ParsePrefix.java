@@ -50,7 +50,10 @@ public final class ParsePrefix {
     last.observeOutputs(null);
     List<Bytes> batches = recordedBatches;
     recordedBatches = null;
-    return countFailures() == failureCountAtStart ? batches : null;
+    if (batches == null || countFailures() != failureCountAtStart) {
+      return null;
+    }
+    return PrefixCounts.tryPrependCounts(operators, batches) ? batches : null;
   }
 
   void discardRecording() {
@@ -64,7 +67,7 @@ public final class ParsePrefix {
 
   /** Gives one recorded batch to the last stage, and returns its number of records. */
   int restoreBatch(Bytes batch) {
-    var decoder = new Decoder(batch);
+    Decoder decoder = PrefixCounts.restoreCounts(operators, batch);
     int recordCount = 0;
     for (OutputPort port : last.listOutputs()) {
       recordCount += port.decodeBatch(decoder, last.chain::takeInputPosition);

@@ -3,6 +3,7 @@ package dev.ebb.runtime.operator;
 import dev.ebb.cluster.control.Counters;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /** What one stage has added to its counters in the current block. */
 final class StageCounters {
@@ -38,8 +39,8 @@ final class StageCounters {
     }
   }
 
-  void collectCounts(String stageName, Counters target) {
+  void collectCounts(String stageName, Consumer<Counters.Count> target) {
     countsByName.forEach(
-        (name, count) -> target.addCount(new Counters.Count(stageName, name, count.value)));
+        (name, count) -> target.accept(new Counters.Count(stageName, name, count.value)));
   }
 }

@@ -153,8 +153,12 @@ public final class Inbox {
         .sum();
   }
 
+  public long getLoggedEndNumber() {
+    return nextBlockNumber - unloggedBlocks.size() - countOpenBlocks();
+  }
+
   boolean isUnlogged(Block block) {
-    return block.number() >= nextBlockNumber - unloggedBlocks.size() - countOpenBlocks();
+    return block.number() >= getLoggedEndNumber();
   }
 
   /** Has {@code equivalent} logged in place of the block with its number, if that is unlogged. */

@@ -18,37 +18,67 @@ import dev.ebb.runtime.operator.RedriveHeader;
 import dev.ebb.runtime.operator.UserCode;
 import dev.ebb.state.StateUnavailableException;
 import dev.ebb.worker.ownership.TaskTable;
-import dev.ebb.worker.task.GroupCommit;
 import dev.ebb.worker.task.Task;
 import dev.ebb.worker.topic.StateResult;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** Reads one key's state for an operator. */
 public final class StateReader {
   private final PipelineVersions versions;
   private final TaskTable table;
-  private final GroupCommit groupCommit;
+  private final ReadBarrier barrier;
 
-  public StateReader(PipelineVersions versions, TaskTable table, GroupCommit groupCommit) {
+  private record Query(Topology topology, Stage stage, Object key, TaskId task) {}
+
+  public StateReader(PipelineVersions versions, TaskTable table, ReadBarrier barrier) {
     this.versions = versions;
     this.table = table;
-    this.groupCommit = groupCommit;
+    this.barrier = barrier;
   }
 
   /**
-   * Reads the value, list and map states of a keyed stage. State runs ahead of the log, so {@code
-   * callback} receives it once its inputs are durable. Call it on the worker's loop.
+   * Reads the value, list and map states of a keyed stage. The read is linearizable. Call it on the
+   * worker's loop.
    */
   public void readState(String stageName, String keyText, Consumer<StateResult> callback) {
-    StateResult result = readCurrentState(stageName, keyText);
-    if (result instanceof StateResult.Found) {
-      groupCommit.whenDurable(() -> callback.accept(result));
-    } else {
-      callback.accept(result);
+    Topology topology = versions.findTopology(versions.getLayout().version(), 0);
+    if (topology == null) {
+      callback.accept(new StateResult.LoadingPipeline());
+      return;
     }
+    List<Stage> stages =
+        topology.graph().getStages().stream()
+            .filter(stage -> stage.operation() instanceof Stage.KeyedProcess)
+            .toList();
+    Stage stage =
+        stages.stream().filter(each -> each.name().equals(stageName)).findAny().orElse(null);
+    if (stage == null) {
+      callback.accept(
+          new StateResult.Invalid(
+              "the pipeline has no keyed stage '%s', but %s"
+                  .formatted(stageName, stages.stream().map(Stage::name).toList())));
+      return;
+    }
+    Query query;
+    try {
+      query = topology.callInForm(() -> resolveKey(topology, stage, keyText));
+    } catch (IllegalArgumentException e) {
+      callback.accept(
+          new StateResult.Invalid(
+              "'" + keyText + "' is not a key of stage '" + stageName + "': " + e.getMessage()));
+      return;
+    } catch (Throwable e) {
+      callback.accept(describeFailure(stage, e));
+      return;
+    }
+    readTask(
+        query.task,
+        task -> readKeyState(query, task),
+        result -> callback.accept(result.orElse(new StateResult.Unavailable(query.task))));
   }
 
   /**
@@ -58,81 +88,61 @@ public final class StateReader {
       TaskId taskId,
       List<RedriveHeader.Id> ids,
       Consumer<Optional<List<DeadLetterState>>> callback) {
+    readTask(
+        taskId,
+        task -> ids.stream().map(new DeadLetterStates(task.createStateView())::getState).toList(),
+        callback);
+  }
+
+  private <T> void readTask(TaskId taskId, Function<Task, T> read, Consumer<Optional<T>> callback) {
     Task task = table.getTask(taskId);
-    if (task == null || !task.isServing() || groupCommit.isStalled()) {
+    if (task == null) {
       callback.accept(Optional.empty());
-      return;
-    }
-    try {
-      List<DeadLetterState> states =
-          ids.stream().map(new DeadLetterStates(task.createStateView())::getState).toList();
-      groupCommit.whenDurable(() -> callback.accept(Optional.of(states)));
-    } catch (StateUnavailableException _) {
-      callback.accept(Optional.empty());
+    } else {
+      barrier.readState(task, () -> read.apply(task), callback);
     }
   }
 
-  private StateResult readCurrentState(String stageName, String keyText) {
-    Topology topology = versions.findTopology(versions.getLayout().version(), 0);
-    if (topology == null) {
-      return new StateResult.LoadingPipeline();
-    }
-    List<Stage> stages =
-        topology.graph().getStages().stream()
-            .filter(stage -> stage.operation() instanceof Stage.KeyedProcess)
-            .toList();
-    Stage stage =
-        stages.stream().filter(each -> each.name().equals(stageName)).findAny().orElse(null);
-    if (stage == null) {
-      return new StateResult.Invalid(
-          "the pipeline has no keyed stage '"
-              + stageName
-              + "', but "
-              + stages.stream().map(Stage::name).toList());
-    }
+  private static Query resolveKey(Topology topology, Stage stage, String keyText) {
+    KeyType<Object> keyType = Objects.requireNonNull(stage.keyType());
+    Object key = KeyText.parseKey(keyType.codec(), keyText);
+    int chain = topology.graph().getChainIndex(stage);
+    int shard = new ShardSelector().selectShard(keyType, key, topology.getShardCount(chain));
+    return new Query(topology, stage, key, new TaskId(chain, shard));
+  }
+
+  private static StateResult readKeyState(Query query, Task task) {
     try {
-      return topology.callInForm(() -> readKeyState(topology, stage, keyText));
-    } catch (OutOfMemoryError e) {
+      return query.topology.callInForm(() -> readStates(query, task));
+    } catch (StateUnavailableException e) {
       throw e;
     } catch (Throwable e) {
-      // The key type, the codecs and the default values are user code.
-      return new StateResult.Invalid(
-          "cannot read the state of stage '" + stageName + "': " + UserCode.copyFailure(e));
+      return describeFailure(query.stage, e);
     }
   }
 
-  private StateResult readKeyState(Topology topology, Stage stage, String keyText) {
-    String stageName = stage.name();
+  /** The key type, the codecs and the default values are user code. */
+  private static StateResult describeFailure(Stage stage, Throwable failure) {
+    if (failure instanceof OutOfMemoryError error) {
+      throw error;
+    }
+    return new StateResult.Invalid(
+        "cannot read the state of stage '" + stage.name() + "': " + UserCode.copyFailure(failure));
+  }
+
+  private static StateResult readStates(Query query, Task task) {
+    Stage stage = query.stage;
     KeyType<Object> keyType = Objects.requireNonNull(stage.keyType());
-    Object key;
-    try {
-      key = KeyText.parseKey(keyType.codec(), keyText);
-    } catch (IllegalArgumentException e) {
-      return new StateResult.Invalid(
-          "'" + keyText + "' is not a key of stage '" + stageName + "': " + e.getMessage());
-    }
-    int chain = topology.graph().getChainIndex(stage);
-    var taskId =
-        new TaskId(
-            chain, new ShardSelector().selectShard(keyType, key, topology.getShardCount(chain)));
-    Task task = table.getTask(taskId);
-    if (task == null || !task.isServing() || groupCommit.isStalled()) {
-      return new StateResult.Unavailable(taskId);
-    }
     // Reading a state that was never written must create no table.
     TaskState taskState = task.createStateView();
-    taskState.getSchemas().setLayout(topology.layout());
+    taskState.getSchemas().setLayout(query.topology.layout());
     var keys =
-        new BatchKeys(taskState, StateUpgrade.readKeyForm(taskState, topology.layout(), keyType));
-    keys.select(keys.add(key));
+        new BatchKeys(
+            taskState, StateUpgrade.readKeyForm(taskState, query.topology.layout(), keyType));
+    keys.select(keys.add(query.key));
     var state =
-        new StageState(taskState, stageName, keys, new StateExpiry(taskState, keys, () -> 0));
-    try {
-      return new StateResult.Found(
-          new StateFormatter(state)
-              .readStates(((Stage.KeyedProcess) stage.operation()).function()));
-    } catch (StateUnavailableException _) {
-      return new StateResult.Unavailable(taskId);
-    }
+        new StageState(taskState, stage.name(), keys, new StateExpiry(taskState, keys, () -> 0));
+    return new StateResult.Found(
+        new StateFormatter(state).readStates(((Stage.KeyedProcess) stage.operation()).function()));
   }
 }

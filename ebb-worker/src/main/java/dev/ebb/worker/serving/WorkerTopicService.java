@@ -33,6 +33,7 @@ public final class WorkerTopicService extends RoutingTopicService implements Aut
   private final EventLoop loop;
 
   private final TaskTable table;
+  private final ReadBarrier barrier;
   private final IsolationDetector isolation;
   private final WorkerMetrics metrics;
   private final Tracer tracer;
@@ -44,6 +45,7 @@ public final class WorkerTopicService extends RoutingTopicService implements Aut
       EventLoop loop,
       ControlPlane control,
       TaskTable table,
+      ReadBarrier barrier,
       IsolationDetector isolation,
       WorkerMetrics metrics,
       InputSchedule inputSchedule,
@@ -51,6 +53,7 @@ public final class WorkerTopicService extends RoutingTopicService implements Aut
     super(loop, control);
     this.loop = loop;
     this.table = table;
+    this.barrier = barrier;
     this.isolation = isolation;
     this.metrics = metrics;
     this.tracer = tracer;
@@ -119,7 +122,14 @@ public final class WorkerTopicService extends RoutingTopicService implements Aut
     readPartition(
         topic,
         partition,
-        callback,
+        result -> {
+          // Records never change, so even a replaced owner may serve them.
+          if (result instanceof FetchResult.BeyondEnd) {
+            confirmResult(topic, partition, result, callback);
+          } else {
+            callback.accept(result);
+          }
+        },
         output -> {
           FetchResult result = readRecords(output, offset, maxBytes);
           if (result instanceof FetchResult.Records records) {
@@ -144,7 +154,7 @@ public final class WorkerTopicService extends RoutingTopicService implements Aut
             loop.schedule(
                 REMOTE_READ_RETRY_DELAY, () -> findOffset(topic, partition, timestampMs, callback));
           } else {
-            callback.accept(result);
+            confirmResult(topic, partition, result, callback);
           }
         },
         output -> {
@@ -170,8 +180,7 @@ public final class WorkerTopicService extends RoutingTopicService implements Aut
 
   private static FetchResult readRecords(OutputPartition output, long offset, int maxBytes) {
     if (offset > output.getEndOffset()) {
-      // The offset may come from a later owner, of which this worker has not heard yet.
-      return new FetchResult.NotLeader();
+      return new FetchResult.BeyondEnd();
     }
     if (output.isForeignOffset(offset)) {
       return new FetchResult.ForeignOffset();
@@ -182,6 +191,19 @@ public final class WorkerTopicService extends RoutingTopicService implements Aut
     // A reader has caught up if only a gap lies ahead of it.
     long endOffset = messages.isEmpty() ? firstOffset : output.getEndOffset();
     return new FetchResult.Records(baseOffset, messages, output.getStartOffset(), endOffset);
+  }
+
+  private void confirmResult(
+      TopicDescriptor topic, int partition, FetchResult result, Consumer<FetchResult> callback) {
+    Task task = findServingTask(topic, partition);
+    if (task == null || result instanceof FetchResult.NotLeader) {
+      callback.accept(new FetchResult.NotLeader());
+    } else {
+      barrier.confirmRead(
+          task,
+          result,
+          confirmed -> callback.accept(confirmed.orElseGet(FetchResult.NotLeader::new)));
+    }
   }
 
   private void readPartition(

@@ -1,7 +1,6 @@
 package dev.ebb.worker.task;
 
 import dev.ebb.cluster.TaskId;
-import dev.ebb.cluster.control.Counters;
 import dev.ebb.cluster.control.TaskProgress;
 import dev.ebb.deploy.PipelineVersions;
 import dev.ebb.runtime.graph.Topology;
@@ -28,7 +27,7 @@ final class ExecutorBinding {
   private final TaskState state;
   private final CallGuard callGuard;
   private final ChainOutput output;
-  private final Counters counters = new Counters();
+
   private List<Integer> eventTimeChains = List.of();
   private int coreIndex;
   private @Nullable ChainExecutor executor;
@@ -104,17 +103,12 @@ final class ExecutorBinding {
     coreIndex = index;
   }
 
-  /** Adds the counts of the block that has just been processed to the next progress. */
-  void collectCounts() {
-    getExecutor().collectCounts(counters);
-  }
-
   TaskProgress takeProgress(long nowMs, List<TaskProgress.Output> outputs) {
     return new TaskProgress(
         executor == null ? List.of() : executor.describeSources(nowMs),
         executor == null ? List.of() : executor.describeWatermarks(),
         outputs,
-        counters.takeCounts());
+        executor == null ? List.of() : executor.listCounts());
   }
 
   List<CombineBuffer> takeSnapshot() {

@@ -16,7 +16,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -88,28 +87,15 @@ public final class GroupCommit implements AutoCloseable {
     return log.getSlowestReplica();
   }
 
-  /** Runs {@code callback} after the next rounds, once all inputs admitted so far are durable. */
-  public void whenDurable(Runnable callback) {
-    var remainingCount = new AtomicInteger(2);
-    Runnable countDown =
-        () -> {
-          if (remainingCount.decrementAndGet() == 0) {
-            callback.run();
-          }
-        };
-    whenBatchesDurable(countDown);
-    whenSlicesDurable(Duration.ZERO, countDown);
-  }
-
-  /** Like {@link #whenDurable}, for producers' batches alone. */
+  /** Runs {@code callback} after the next round of producers' batches, once that is durable. */
   public void whenBatchesDurable(Runnable callback) {
     batchRounds.getNextRound().requireAllBlocks();
     batchRounds.getNextRound().addCallback(loop.getNanoTime(), callback);
   }
 
   /**
-   * Like {@link #whenDurable}, but producers' batches may still wait to be processed first, and so
-   * may slices for up to {@code maxDeferral}.
+   * Like {@link #whenBatchesDurable}, for slices. Producers' batches may still wait to be processed
+   * first, and so may slices for up to {@code maxDeferral}.
    */
   public void whenSlicesDurable(Duration maxDeferral, Runnable callback) {
     sliceRounds.getNextRound().addCallback(loop.getNanoTime() + maxDeferral.toNanos(), callback);
@@ -154,7 +140,23 @@ public final class GroupCommit implements AutoCloseable {
 
   /** Appends an empty entry, and runs {@code callback} once it is durable. */
   public void probeLog(Runnable callback) {
-    appendEntry(List.of(), List.of(callback));
+    commitTasks(List.of(), callback);
+  }
+
+  /**
+   * Like {@link #probeLog}, with all inputs of {@code tasks} in the entry. No round starts early.
+   */
+  public void commitTasks(List<Task> tasks, Runnable callback) {
+    var callbacks = new ArrayList<Runnable>();
+    for (Task task : tasks) {
+      task.sealBlock();
+      addRecord(
+          task,
+          task.takeLogRecord(/* maxDeferredBytes= */ 0, /* canDeferSlices= */ false),
+          callbacks);
+    }
+    callbacks.add(callback);
+    appendEntry(logParts.takeParts(), callbacks);
   }
 
   /** Returns whether the log has stopped, as on a full disk, so that callers must queue nothing. */
@@ -223,19 +225,7 @@ public final class GroupCommit implements AutoCloseable {
     for (Task task : tasks) {
       LogRecord record = task.takeLogRecord(deferrableBytes, canDeferSlices);
       deferrableBytes -= task.getDeferredBatchBytes();
-      if (!record.isEmpty()) {
-        logParts.addRecord(task.getId(), record);
-      }
-      if (logParts.getSizeBytes() >= FULL_ENTRY_BYTES) {
-        appendEntry(logParts.takeParts(), List.of());
-      }
-      if (!record.checksums().isEmpty()) {
-        long endBlockNumber = record.checksums().getLast().blockNumber() + 1;
-        callbacks.add(() -> task.releaseOutputs(endBlockNumber));
-      }
-      if (!task.hasUnloggedBlocks()) {
-        tasksToLog.remove(task);
-      }
+      addRecord(task, record, callbacks);
     }
     callbacks.addAll(deferredRounds.takeReadyCallbacks());
     List<LogPart> parts = logParts.takeParts();
@@ -243,6 +233,23 @@ public final class GroupCommit implements AutoCloseable {
       whenEntriesDurable(callbacks);
     } else {
       appendEntry(parts, callbacks);
+    }
+  }
+
+  /** Adds {@code record} to the next entry, and what must follow that to {@code callbacks}. */
+  private void addRecord(Task task, LogRecord record, List<Runnable> callbacks) {
+    if (!record.isEmpty()) {
+      logParts.addRecord(task.getId(), record);
+    }
+    if (logParts.getSizeBytes() >= FULL_ENTRY_BYTES) {
+      appendEntry(logParts.takeParts(), List.of());
+    }
+    if (!record.checksums().isEmpty()) {
+      long endBlockNumber = record.checksums().getLast().blockNumber() + 1;
+      callbacks.add(() -> task.releaseOutputs(endBlockNumber));
+    }
+    if (!task.hasUnloggedBlocks()) {
+      tasksToLog.remove(task);
     }
   }
 

@@ -435,7 +435,16 @@ public final class Task {
     return inbox.getNextBlockNumber();
   }
 
-  boolean hasUnprocessedBlockBefore(long endBlockNumber) {
+  public long getLoggedEndBlockNumber() {
+    return inbox.getLoggedEndNumber();
+  }
+
+  /** Returns false if the task has begun no block that the log lacks. */
+  public boolean mayHaveUnloggedState() {
+    return inbox.hasUnloggedBlocks() || inbox.getReadyInputCount() > 0;
+  }
+
+  public boolean hasUnprocessedBlockBefore(long endBlockNumber) {
     Block next = inbox.peekUnprocessed();
     return next != null && next.number() < endBlockNumber;
   }
@@ -531,7 +540,6 @@ public final class Task {
         inbox.replaceUnlogged(block.removeSliceRecords());
       }
       services.groupCommit().onProcessed(this);
-      binding.collectCounts();
       finishBlock(block, outputVersion, /* isDurable= */ false);
     } else {
       replay.verifyChecksums(

@@ -9,9 +9,12 @@ public sealed interface FetchResult {
   record Records(long baseOffset, List<Message> messages, long startOffset, long endOffset)
       implements FetchResult {}
 
-  /** This worker does not serve the partition now, or has not yet reached the offset. */
+  /** This worker does not serve the partition now. */
   record NotLeader() implements FetchResult {}
 
   /** The offset is from before a restore that has renumbered the records. */
   record ForeignOffset() implements FetchResult {}
+
+  /** The offset is beyond the end, which the partition's current owner has confirmed. */
+  record BeyondEnd() implements FetchResult {}
 }

@@ -20,7 +20,7 @@ public interface OutputReader {
 
   /**
    * Like {@link #fetch}, but returns no records, and the offset of the first record whose timestamp
-   * is at least {@code timestampMs}, or else the end offset.
+   * is at least {@code timestampMs}, or else the end offset. The read is linearizable.
    */
   void findOffset(
       TopicDescriptor topic, int partition, long timestampMs, Consumer<FetchResult> callback);

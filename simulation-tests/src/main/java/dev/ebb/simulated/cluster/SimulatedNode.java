@@ -153,7 +153,7 @@ public final class SimulatedNode {
     return id.toString();
   }
 
-  @Nullable Coordinator getCoordinator() {
+  public @Nullable Coordinator getCoordinator() {
     return coordinator;
   }
 

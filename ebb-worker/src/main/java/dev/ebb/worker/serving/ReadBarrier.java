@@ -1,0 +1,137 @@
+package dev.ebb.worker.serving;
+
+import dev.ebb.cluster.io.Cancellable;
+import dev.ebb.cluster.io.EventLoop;
+import dev.ebb.state.StateUnavailableException;
+import dev.ebb.worker.task.GroupCommit;
+import dev.ebb.worker.task.Task;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes reads linearizable. No task gets a new owner before it is frozen or its owner's log is
+ * sealed. So a read of a running task was current if a later log entry becomes durable. One entry
+ * is in flight at a time, and the next confirms all reads that have arrived meanwhile.
+ */
+public final class ReadBarrier implements AutoCloseable {
+  private static final Duration TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(1);
+
+  private final EventLoop loop;
+  private final GroupCommit groupCommit;
+  private final Set<CompletableFuture<Boolean>> queuedReads = new LinkedHashSet<>();
+  private final Set<Task> tasksToCommit = new LinkedHashSet<>();
+  private List<CompletableFuture<Boolean>> readsInFlight = List.of();
+  private boolean isCommitting;
+  private boolean isClosed;
+
+  public ReadBarrier(EventLoop loop, GroupCommit groupCommit) {
+    this.loop = loop;
+    this.groupCommit = groupCommit;
+  }
+
+  @Override
+  public void close() {
+    isClosed = true;
+    Stream.concat(readsInFlight.stream(), queuedReads.stream())
+        .toList()
+        .forEach(read -> read.complete(false));
+  }
+
+  /**
+   * Passes {@code result}, which the caller has just read from the durable part of {@code task}, to
+   * {@code callback}. It passes nothing if the task may have had another owner.
+   */
+  <T> void confirmRead(Task task, T result, Consumer<Optional<T>> callback) {
+    if (!task.isRunning() || isClosed) {
+      callback.accept(Optional.empty());
+      return;
+    }
+    var read = new CompletableFuture<Boolean>();
+    Cancellable timeout = loop.schedule(TIMEOUT, () -> read.complete(false));
+    loop.whenSucceeded(
+        read,
+        isConfirmed -> {
+          timeout.cancel();
+          queuedReads.remove(read);
+          callback.accept(isConfirmed ? Optional.of(result) : Optional.empty());
+        });
+    queuedReads.add(read);
+    if (!isCommitting) {
+      isCommitting = true;
+      loop.execute(this::commitReads);
+    }
+  }
+
+  /**
+   * Like {@link #confirmRead}, for state, which may be behind the log or ahead of it. It calls
+   * {@code read} once the logged inputs are processed, and {@code callback} once the processed ones
+   * are durable.
+   */
+  <T> void readState(Task task, Supplier<T> read, Consumer<Optional<T>> callback) {
+    new StateRead<>(task, read, callback).poll();
+  }
+
+  private void commitReads() {
+    readsInFlight = List.copyOf(queuedReads);
+    List<Task> tasks = List.copyOf(tasksToCommit);
+    queuedReads.clear();
+    tasksToCommit.clear();
+    isCommitting = !readsInFlight.isEmpty() && !isClosed;
+    if (isCommitting) {
+      groupCommit.commitTasks(
+          tasks,
+          () -> {
+            readsInFlight.forEach(read -> read.complete(true));
+            loop.execute(this::commitReads);
+          });
+    }
+  }
+
+  private final class StateRead<T> {
+    private final Task task;
+    private final Supplier<T> read;
+    private final Consumer<Optional<T>> callback;
+    private final long endBlockNumber;
+    private final long deadlineNanos = loop.getNanoTime() + TIMEOUT.toNanos();
+
+    StateRead(Task task, Supplier<T> read, Consumer<Optional<T>> callback) {
+      this.task = task;
+      this.read = read;
+      this.callback = callback;
+      endBlockNumber = task.getLoggedEndBlockNumber();
+    }
+
+    void poll() {
+      T result = tryRead();
+      if (result != null) {
+        if (task.mayHaveUnloggedState()) {
+          tasksToCommit.add(task);
+        }
+        confirmRead(task, result, callback);
+      } else if (task.isServing() && loop.getNanoTime() - deadlineNanos < 0) {
+        loop.schedule(POLL_INTERVAL, this::poll);
+      } else {
+        callback.accept(Optional.empty());
+      }
+    }
+
+    private @Nullable T tryRead() {
+      try {
+        return task.isRunning() && !task.hasUnprocessedBlockBefore(endBlockNumber)
+            ? read.get()
+            : null;
+      } catch (StateUnavailableException _) {
+        return null;
+      }
+    }
+  }
+}
