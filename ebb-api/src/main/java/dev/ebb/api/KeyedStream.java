@@ -82,11 +82,11 @@ public final class KeyedStream<K, T> extends Stream<T> {
       String name, Function<T, @Nullable V> valueSelector, Codec<V> valueCodec) {
     InvalidPipelineException.requireArgument(name, "valueSelector", valueSelector);
     InvalidPipelineException.requireArgument(name, "valueCodec", valueCodec);
-    KeyedProcessFunction<K, T, TableUpdate> function =
-        (record, context) ->
-            context.emit(new TableUpdate(context.getKey(), valueSelector.apply(record)));
+
     Codec<TableUpdate> codec =
         TableUpdate.createCodec(Stage.eraseType(keyType.codec()), Stage.eraseType(valueCodec));
+    KeyedProcessFunction<K, T, TableUpdate> function =
+        Stage.eraseType(new TableFunction(Stage.eraseType(valueSelector), Stage.eraseType(codec)));
     return new Table<>(process(name, function, codec).inputs.getFirst(), null);
   }
 

@@ -109,6 +109,11 @@ public record Stage(
         && provider.isJoin();
   }
 
+  /** Returns null unless this stage is a table. */
+  public @Nullable TableFunction findTable() {
+    return operation instanceof KeyedProcess(TableFunction table) ? table : null;
+  }
+
   /** Returns null unless this stage aggregates windows. */
   public @Nullable Windows findWindows() {
     return operation instanceof KeyedProcess(Object function)

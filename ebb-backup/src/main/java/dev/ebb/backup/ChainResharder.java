@@ -16,6 +16,7 @@ import dev.ebb.runtime.operator.EventTimeTables;
 import dev.ebb.runtime.operator.HeldRecordResharder;
 import dev.ebb.runtime.operator.HeldRecords;
 import dev.ebb.runtime.operator.ReplicatedTables;
+import dev.ebb.runtime.operator.TableRowResharder;
 import dev.ebb.worker.format.TaskSnapshot;
 import dev.ebb.worker.input.ProducerResharder;
 import dev.ebb.worker.output.OutputPartition;
@@ -42,6 +43,7 @@ final class ChainResharder {
   private final Path directory;
   private final List<String> tableNames;
   private final SpillFiles spill;
+  private final TableRowResharder tableRows;
   private final CounterTable.Resharder counters;
   private final ProducerResharder producers = new ProducerResharder();
 
@@ -62,6 +64,7 @@ final class ChainResharder {
                     Stream.of(List.of(StoredProducers.TABLE_NAME)))
                 .toList());
     spill = new SpillFiles(directory, shardCount);
+    tableRows = new TableRowResharder(tableNames, shardCount, spill);
     counters = new CounterTable.Resharder(tableNames, shardCount, spill);
   }
 
@@ -73,6 +76,7 @@ final class ChainResharder {
       producers.addSnapshot(old.id().shard(), old.snapshot().producers());
     }
     keys.checkLoss();
+    tableRows.writeSummaries();
     KeyType<Object> keyType = chain.findKeyType();
     if (keyType != null) {
       new HeldRecordResharder(tableNames, keyType, shardCount, spill)
@@ -128,6 +132,15 @@ final class ChainResharder {
                     .put(old.id().shard(), value.toByteArray());
               } else if (tableName.equals(CounterTable.TABLE_NAME)) {
                 counters.moveEntry(old.id().shard(), value);
+              } else if (TableRowResharder.containsTable(tableName)) {
+                // No update can name a key that cannot be decoded, so any shard may keep its row.
+                int oldShard = old.id().shard();
+                tableRows.moveEntry(
+                    state,
+                    tableName,
+                    key,
+                    value,
+                    row -> keys.findHash(row, oldShard).orElse(oldShard));
               } else if (ReplicatedTables.containsTable(tableName)) {
                 if (old.id().shard() == 0 || !ReplicatedTables.isInEveryShard(tableName)) {
                   spillToAllShards(tableName, key, value);
@@ -156,14 +169,9 @@ final class ChainResharder {
   }
 
   private void spillToAllShards(String tableName, Bytes oldKey, Bytes value) {
-    var decoder = new Decoder(oldKey);
-    decoder.readVarLong();
-    Bytes suffix = decoder.readRaw(decoder.getRemaining());
-    var key = new Encoder();
-    key.writeVarLong(tableNames.indexOf(tableName));
-    key.writeRaw(suffix.array(), suffix.offset(), suffix.length());
+    Bytes key = ReplicatedTables.renumberKey(oldKey, tableNames.indexOf(tableName));
     for (int shard = 0; shard < shardCount; shard++) {
-      spill.addEntry(shard, key.asBytes(), value);
+      spill.addEntry(shard, key, value);
     }
   }
 

@@ -1,6 +1,5 @@
 package dev.ebb.backup;
 
-import dev.ebb.api.Stage;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.metadata.Layout;
@@ -71,7 +70,8 @@ final class OfflineTask {
             || HeldRecords.hasQueueTable(snapshot.tableNames())
             // A block finishes the upgrade of the keys, which all shards must have in one form.
             || versions.getCurrent().layout().firstBinaryVersion() > 1
-            || versions.getCurrent().getChain(id).stages().stream().anyMatch(Stage::usesEventTime);
+            || versions.getCurrent().getChain(id).stages().stream()
+                .anyMatch(stage -> stage.usesEventTime() || stage.findTable() != null);
     for (TaskSnapshot.OutputPosition position : snapshot.outputs()) {
       partitions.put(position.topic(), new OutputPartition(state, position));
     }

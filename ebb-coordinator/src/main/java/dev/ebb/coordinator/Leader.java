@@ -63,6 +63,7 @@ final class Leader implements AutoCloseable {
   private final Scaler scaler;
   private final OperatorService operatorService;
   private final Monitor monitor;
+  private final TableLoads tableLoads;
   private final List<Cancellable> timers;
   private ControlMessage.DeploymentChange announced;
   private PlannerRunner planner;
@@ -86,6 +87,7 @@ final class Leader implements AutoCloseable {
     Network network = environment.network();
     Membership membership = state.getMembership();
     announced = describeDeployment();
+    tableLoads = new TableLoads(announced.deployment());
     planner = createPlannerRunner();
     var fencer = new Fencer(proposer);
     detector = new FailureDetector(loop, network, membership, fencer, previousLeader);
@@ -174,6 +176,7 @@ final class Leader implements AutoCloseable {
     recovery.findStartupWait(createPolicy().minWorkers()).ifPresent(waits::add);
     waits.addAll(detector.describeWaits());
     monitor.describeWait().ifPresent(waits::add);
+    waits.addAll(tableLoads.describeWaits());
     waits.addAll(monitor.sumCounters().describeOverflows());
     waits.addAll(logMaintenance.describeWaits());
     waits.addAll(scaler.describeWaits());
@@ -250,6 +253,7 @@ final class Leader implements AutoCloseable {
         planner.addReport(worker.node(), report);
         reports.add(worker, report);
         monitor.recordReport(worker.node(), report, message.usage());
+        tableLoads.addReport(report).ifPresent(sessions::broadcast);
       } catch (IllegalArgumentException e) {
         LOG.warn("Ignoring a report: {}", e.getMessage());
       }

@@ -78,6 +78,7 @@ final class Sessions implements Receiver<ControlMessage>, AutoCloseable {
   private final Set<Session> sessionsToAnswer = new LinkedHashSet<>();
   private final SortedMap<NodeId, Member> changedMembers = new TreeMap<>();
   private final SortedMap<TaskId, Route> changedRoutes = new TreeMap<>();
+  private ControlMessage.@Nullable LoadingTables loadingTables;
   private boolean isFlushScheduled;
   private boolean isBroadcastPaused;
 
@@ -132,6 +133,11 @@ final class Sessions implements Receiver<ControlMessage>, AutoCloseable {
 
   void broadcast(ControlMessage.DeploymentChange change) {
     sessions.keySet().forEach(connection -> connection.send(change));
+  }
+
+  void broadcast(ControlMessage.LoadingTables tables) {
+    loadingTables = tables;
+    sessions.keySet().forEach(connection -> connection.send(tables));
   }
 
   void broadcast(ClusterState.Changes changes) {
@@ -193,6 +199,9 @@ final class Sessions implements Receiver<ControlMessage>, AutoCloseable {
                 ? List.of()
                 : detector.listCutOffPeers(session.incarnation.node()),
             createUpdate(members, state.getOwnerships().listRoutes(), List.of())));
+    if (loadingTables != null) {
+      session.connection.send(loadingTables);
+    }
   }
 
   private void handleRequest(Session session, ControlMessage message) {

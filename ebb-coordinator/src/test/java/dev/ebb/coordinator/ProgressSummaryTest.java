@@ -65,7 +65,7 @@ class ProgressSummaryTest {
             eventTimeMs - maxDisorderMs,
             new TaskProgress.Tracker(maxDisorderMs, List.of(readerIndexes)),
             /* isAwaited= */ true);
-    var progress = new TaskProgress(List.of(), List.of(watermark), List.of(), List.of());
+    var progress = new TaskProgress(List.of(), List.of(watermark), List.of(), List.of(), List.of());
     summary.addTask(
         new TaskReport(
             task,

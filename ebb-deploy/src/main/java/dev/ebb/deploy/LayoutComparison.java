@@ -114,17 +114,17 @@ public final class LayoutComparison {
         after.states(),
         (earlier, later) -> compareStates(before, earlier, later),
         _ -> {});
-    compareTableCopies(after);
+    compareTableCopies(before, after);
   }
 
-  private void compareTableCopies(StageDescriptor stage) {
-    for (int chain = 0; chain < next.chains().size(); chain++) {
-      if (stage.copyVersions().getOrDefault(chain, 0) == next.version()) {
-        addChange(
-            Severity.COMPATIBLE,
-            "table '%s' starts empty in the chain of stage '%s', so send its content again"
-                .formatted(stage.name(), next.chains().get(chain).stageNames().getFirst()));
-      }
+  private void compareTableCopies(StageDescriptor before, StageDescriptor after) {
+    if (!before.isRemoved()
+        && after.copyVersions().getOrDefault(after.chain(), 0) == next.version()) {
+      addChange(
+          Severity.LOSSY,
+          ("table '%s' is from a release that kept its rows only in its readers, so an added lookUp"
+                  + " starts empty; send the rows again after the deploy")
+              .formatted(after.name()));
     }
   }
 

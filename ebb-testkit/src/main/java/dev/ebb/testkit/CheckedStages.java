@@ -4,12 +4,14 @@ import dev.ebb.api.KeyType;
 import dev.ebb.api.KeyedContext;
 import dev.ebb.api.KeyedProcessFunction;
 import dev.ebb.api.Stage;
+import dev.ebb.api.TableFunction;
 import dev.ebb.api.Windows;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.state.StatePrefetcher;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -65,6 +67,16 @@ final class CheckedStages {
                               new CheckedContext(stage.name(), context, outputCheck))),
               updates,
               views);
+      case Stage.KeyedProcess(TableFunction(var valueSelector, var updateCodec)) ->
+          new Stage.KeyedProcess(
+              new TableFunction(
+                  record -> {
+                    var value = new AtomicReference<@Nullable Object>();
+                    runWithoutModification(
+                        stage, record, () -> value.set(valueSelector.apply(record)));
+                    return value.get();
+                  },
+                  updateCodec));
       case Stage.KeyedProcess(var function) ->
           new Stage.KeyedProcess(new CheckedFunction(stage, function, outputCheck));
       case Stage.Combine(var groupSelector, var merger, var maxDelay) ->

@@ -19,6 +19,7 @@ import dev.ebb.deploy.PipelineVersions;
 import dev.ebb.runtime.operator.UserCode;
 import dev.ebb.state.engine.StateEngine;
 import dev.ebb.worker.format.Compression;
+import dev.ebb.worker.handoff.FlushTransport;
 import dev.ebb.worker.handoff.Handoffs;
 import dev.ebb.worker.migration.Migrations;
 import dev.ebb.worker.output.Channel;
@@ -33,6 +34,7 @@ import dev.ebb.worker.serving.WorkerTopicService;
 import dev.ebb.worker.task.BufferLimits;
 import dev.ebb.worker.task.GroupCommit;
 import dev.ebb.worker.task.ParallelExecutor;
+import dev.ebb.worker.task.TableFlusher;
 import dev.ebb.worker.task.Task;
 import dev.ebb.worker.task.TaskScheduler;
 import dev.ebb.worker.task.TaskServices;
@@ -68,6 +70,7 @@ public final class Worker implements AutoCloseable {
   private final GroupCommit groupCommit;
   private final ReadBarrier readBarrier;
   private final Handoffs handoffs;
+  private final FlushTransport flushTransport;
   private final WatermarkExchange watermarks;
   private final TaskTable table;
   private final WarmUpController warmUp;
@@ -117,6 +120,7 @@ public final class Worker implements AutoCloseable {
             environment.isSingleMachine());
     watermarks =
         new WatermarkExchange(loop, network, control, versions::getLayout, table::listTasks);
+    flushTransport = new FlushTransport(loop, network, control, table::getTask);
     warmUp = new WarmUpController(services, table, warmUpRunner);
     migrations = new Migrations(services, table, warmUp);
     cutService = new CutService(services, table);
@@ -176,6 +180,7 @@ public final class Worker implements AutoCloseable {
     warmUp.close();
     migrations.close();
     handoffs.close();
+    flushTransport.close();
     watermarks.close();
     groupCommit.close();
     services.checkpointStore().close();
@@ -229,7 +234,9 @@ public final class Worker implements AutoCloseable {
                 groupCommit::getSlowestReplica),
             inputProbe::isInputAvailable,
             this::isIsolated,
-            this::addReadyChannel);
+            this::addReadyChannel,
+            this::requestFlush,
+            control::mayBeLoadingTable);
     return new WorkerServices(
         taskServices,
         network,
@@ -279,6 +286,10 @@ public final class Worker implements AutoCloseable {
 
   private void addReadyChannel(Channel channel) {
     handoffs.addReadyChannel(channel);
+  }
+
+  private void requestFlush(TableFlusher.Request request) {
+    flushTransport.sendRequest(request);
   }
 
   private void publishReport() {

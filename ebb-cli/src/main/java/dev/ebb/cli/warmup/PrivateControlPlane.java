@@ -79,6 +79,11 @@ record PrivateControlPlane(
   }
 
   @Override
+  public boolean mayBeLoadingTable(String name) {
+    return false;
+  }
+
+  @Override
   public TickSchedule getTickSchedule() {
     return new TickSchedule(FLUSH_INTERVAL.toNanos(), 0);
   }

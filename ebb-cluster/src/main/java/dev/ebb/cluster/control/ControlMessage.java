@@ -118,6 +118,9 @@ public sealed interface ControlMessage {
     }
   }
 
+  /** Announces the tables whose lookups must wait. See {@link TaskProgress#loadingTables}. */
+  record LoadingTables(List<String> names) implements ControlMessage {}
+
   /** Tells a standby that it is being provisioned. */
   record Allocated() implements ControlMessage {}
 

@@ -42,6 +42,11 @@ public interface ControlPlane extends MetadataClient, CatalogClient {
 
   TickSchedule getTickSchedule();
 
+  /**
+   * Returns whether the table {@code name} is being loaded, or no leader has said that it is not.
+   */
+  boolean mayBeLoadingTable(String name);
+
   /** Returns the source chains that have a task down, or null unless a leader has just answered. */
   @Nullable List<Integer> findUnavailableInputChains();
 

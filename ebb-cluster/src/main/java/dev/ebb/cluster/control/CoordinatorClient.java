@@ -66,6 +66,7 @@ public final class CoordinatorClient implements ControlPlane, AutoCloseable {
   private List<Integer> unavailableInputChains = List.of();
   private long updateTimeMs;
   private long nextRequestId;
+  private @Nullable List<String> loadingTables;
   private @Nullable Member self;
   private @Nullable Deployment deployment;
   private @Nullable Candidate candidate;
@@ -166,6 +167,11 @@ public final class CoordinatorClient implements ControlPlane, AutoCloseable {
   @Override
   public TickSchedule getTickSchedule() {
     return tickSchedule;
+  }
+
+  @Override
+  public boolean mayBeLoadingTable(String name) {
+    return loadingTables == null || loadingTables.contains(name);
   }
 
   @Override
@@ -356,6 +362,7 @@ public final class CoordinatorClient implements ControlPlane, AutoCloseable {
       case ControlMessage.DeploymentChange change ->
           applyDeployment(change.deployment(), change.candidate());
       case Update update -> applyUpdate(update);
+      case ControlMessage.LoadingTables(List<String> names) -> loadingTables = names;
       case ControlMessage.Allocated _ -> notifyListeners(Listener::onAllocated);
       case Migrate request -> notifyListeners(listener -> listener.onMigrationRequested(request));
       case ControlMessage.PrepareRecovery(TaskId task, int epoch) ->

@@ -6,14 +6,18 @@ import org.jspecify.annotations.Nullable;
 /**
  * How far a task has come in its sources, its outputs and event time. It serves the status and the
  * metrics.
+ *
+ * @param loadingTables the tables whose copy in the task is incomplete, or that it feeds from a
+ *     source that has never caught up. Null until the task has read its state.
  */
 public record TaskProgress(
     List<Source> sources,
     List<StageWatermark> watermarks,
     List<Output> outputs,
-    List<Counters.Count> counts) {
+    List<Counters.Count> counts,
+    @Nullable List<String> loadingTables) {
   public static final TaskProgress EMPTY =
-      new TaskProgress(List.of(), List.of(), List.of(), List.of());
+      new TaskProgress(List.of(), List.of(), List.of(), List.of(), null);
 
   /** The records that the task has written to {@code topic}, in all and since its last report. */
   public record Output(String topic, long totalRecords, long newRecords) {}

@@ -67,7 +67,8 @@ public record Layout(
    * @param timing what the times of its timers mean
    * @param earlierKeys the earlier schemas of {@code key} that had variants which it lacks
    * @param copyVersions for a table, the version in which each chain last began a new copy of it. A
-   *     chain that has had the same copy since the table was added is absent.
+   *     chain that has had the same copy since the table was added is absent, except for the
+   *     table's own chain, which has no copy then.
    */
   public record StageDescriptor(
       String name,

@@ -2,6 +2,7 @@ package dev.ebb.runtime.graph;
 
 import dev.ebb.api.KeyType;
 import dev.ebb.api.Stage;
+import dev.ebb.api.TableFunction;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Schema;
@@ -305,6 +306,14 @@ public final class LayoutBuilder {
 
   private List<StateDescriptor> listStates(Stage stage, StageStates stageStates) {
     return switch (stage.operation()) {
+      case Stage.KeyedProcess(TableFunction table) ->
+          List.of(
+              describeState(
+                  StageHistories.ROWS_KIND,
+                  StageHistories.ROWS_NAME,
+                  null,
+                  table.updateCodec(),
+                  null));
       case Stage.KeyedProcess _ ->
           Stream.concat(
                   stageStates.streamUsed(stage).map(this::describeDescriptor),

@@ -22,6 +22,7 @@ public final class StageGraph {
   private final List<Stage> stages;
   private final List<Edge> edges = new ArrayList<>();
   private final List<Chain> chains;
+  private final TablePaths tablePaths;
   private final int[] chainIndexByStage;
   private final BitSet eventTimeReaders;
   private final BitSet watermarkReaders;
@@ -59,6 +60,7 @@ public final class StageGraph {
     watermarkReaders = findReaders(stage -> stage.usesEventTime() || stage.isJoin());
     addBroadcastEdges();
     chains = numberChains(groups, known);
+    tablePaths = new TablePaths(this);
   }
 
   public List<Stage> getStages() {
@@ -67,6 +69,10 @@ public final class StageGraph {
 
   public List<Chain> getChains() {
     return chains;
+  }
+
+  public TablePaths getTablePaths() {
+    return tablePaths;
   }
 
   public List<Edge> getEdges() {

@@ -1,9 +1,11 @@
 package dev.ebb.runtime.graph;
 
+import dev.ebb.api.Stage;
 import dev.ebb.api.codec.Schema;
 import dev.ebb.cluster.metadata.Layout;
 import dev.ebb.cluster.metadata.Layout.StageDescriptor;
 import dev.ebb.cluster.metadata.Layout.StateDescriptor;
+import dev.ebb.cluster.metadata.SchemaHistory;
 import dev.ebb.runtime.schema.KeySchemas;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Records in a layout the earlier keys of each stage and state, and the new copies of tables. */
 public final class StageHistories {
+  static final String ROWS_KIND = "table";
+  static final String ROWS_NAME = "rows";
+
   private StageHistories() {}
 
   /**
@@ -21,11 +26,20 @@ public final class StageHistories {
    * nothing if it has had the same copy since the table was added.
    */
   public static OptionalInt findCopyVersion(Layout layout, String tableName, int chain) {
-    return layout.stages().stream()
-        .filter(stage -> stage.kind() == Layout.Kind.KEYED && stage.name().equals(tableName))
+    return streamStages(layout, tableName)
         .flatMap(stage -> Stream.ofNullable(stage.copyVersions().get(chain)))
         .mapToInt(Integer::intValue)
         .max();
+  }
+
+  /** Returns the schemas of the rows of {@code tableName}, whose own chain must have a copy. */
+  public static SchemaHistory getRowHistory(Layout layout, String tableName) {
+    return streamStages(layout, tableName)
+        .flatMap(stage -> stage.states().stream())
+        .filter(state -> state.name().equals(StateDescriptor.formatName(ROWS_KIND, ROWS_NAME)))
+        .findAny()
+        .orElseThrow()
+        .values();
   }
 
   /** Returns {@code next}, the layout of {@code graph}, with its changes since {@code previous}. */
@@ -45,7 +59,33 @@ public final class StageHistories {
           index,
           after.withStates(extendStates(before, after)).withHistory(earlierKeys, copyVersions));
     }
+    for (Stage stage : graph.getStages()) {
+      if (stage.findTable() != null) {
+        int index = StageGraph.findStage(stage, next).orElseThrow();
+        stages.set(index, addOwnCopy(stages.get(index), previous));
+      }
+    }
     return next.withStages(stages);
+  }
+
+  /**
+   * A table keeps its rows from the version that adds it. One of an earlier release kept none, and
+   * begins to when it gets another reader.
+   */
+  private static StageDescriptor addOwnCopy(StageDescriptor table, Layout previous) {
+    int version = previous.version() + 1;
+    var copyVersions = new TreeMap<>(table.copyVersions());
+    if (streamStages(previous, table.name()).allMatch(StageDescriptor::isRemoved)) {
+      copyVersions.put(table.chain(), version);
+    } else if (copyVersions.containsValue(version)) {
+      copyVersions.putIfAbsent(table.chain(), version);
+    }
+    return table.withHistory(table.earlierKeys(), copyVersions);
+  }
+
+  private static Stream<StageDescriptor> streamStages(Layout layout, String tableName) {
+    return layout.stages().stream()
+        .filter(stage -> stage.kind() == Layout.Kind.KEYED && stage.name().equals(tableName));
   }
 
   private static List<StateDescriptor> extendStates(StageDescriptor before, StageDescriptor after) {

@@ -15,7 +15,7 @@ final class AbandonedRecords {
       if (Arrays.stream(operators)
           .noneMatch(
               operator ->
-                  operator instanceof EventTimeKeyedOperator
+                  (operator instanceof EventTimeKeyedOperator || operator instanceof LookupOperator)
                       && operator.stage.name().equals(stageName))) {
         queues.add(new HeldRecords(chain, stageName));
       }

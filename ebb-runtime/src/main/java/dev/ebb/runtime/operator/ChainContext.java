@@ -14,12 +14,15 @@ import dev.ebb.runtime.keyed.BatchKeys;
 import dev.ebb.runtime.keyed.ShardSelector;
 import dev.ebb.runtime.keyed.StateExpiry;
 import dev.ebb.runtime.keyed.TaskState;
+import dev.ebb.runtime.keyed.TaskValue;
 import dev.ebb.runtime.keyed.compat.StateUpgrade;
 import dev.ebb.state.TaskStore;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -70,6 +73,7 @@ final class ChainContext {
 
   CallGuard guard = new CallGuard(Runnable::run);
   final Map<String, TableReplica> tablesByName = new HashMap<>();
+  final Map<String, TaskValue<Integer>> pendingSendersByTable = new TreeMap<>();
   final DeadLetters deadLetters = new DeadLetters(this);
   final ShardSelector shardSelector = new ShardSelector();
   int maxEventTimeCalls = EventTimeKeyedOperator.MAX_BLOCK_CALLS;
@@ -122,6 +126,30 @@ final class ChainContext {
   /** See {@link StateUpgrade#continueWork}. */
   boolean continueUpgrade(BooleanSupplier shouldYield) {
     return upgrade == null || upgrade.continueWork(expiry, shouldYield);
+  }
+
+  /**
+   * Returns null until the sources are loaded. Call it once the operators have loaded their state.
+   */
+  @Nullable List<String> findLoadingTables() {
+    if (sources != null && !sources.isLoaded()) {
+      return null;
+    }
+    var names = new ArrayList<String>();
+    pendingSendersByTable.forEach(
+        (name, count) -> {
+          if (count.get() > 0) {
+            names.add(name);
+          }
+        });
+    if (listSources().stream().anyMatch(source -> source.caughtUpTimeMs() == 0)) {
+      names.addAll(
+          topology
+              .graph()
+              .getTablePaths()
+              .listFedTables(topology.getChain(task).stages().getFirst()));
+    }
+    return names;
   }
 
   void storeSourceReport() {

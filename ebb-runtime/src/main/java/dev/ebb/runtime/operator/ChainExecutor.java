@@ -2,6 +2,7 @@ package dev.ebb.runtime.operator;
 
 import dev.ebb.api.Message;
 import dev.ebb.api.Stage;
+import dev.ebb.api.TableFunction;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.DecodingException;
@@ -478,7 +479,7 @@ public final class ChainExecutor {
   /** Returns whether the last block has left outputs or due timers to blocks without inputs. */
   public boolean hasUnfinishedWork() {
     for (Operator operator : operators) {
-      if (operator instanceof EventTimeKeyedOperator keyed && keyed.hasTimersForNextBlock()) {
+      if (operator.hasWorkForNextBlock()) {
         return true;
       }
     }
@@ -499,6 +500,11 @@ public final class ChainExecutor {
       return 0;
     }
     return Math.min(getEarliestTimerMs(), watermarks.getWakeupTimeMs());
+  }
+
+  /** See {@link TaskProgress#loadingTables}. */
+  public @Nullable List<String> findLoadingTables() {
+    return isLoaded ? chain.findLoadingTables() : null;
   }
 
   /** Returns the task's totals, or nothing before the first block. */
@@ -592,6 +598,8 @@ public final class ChainExecutor {
       case Stage.Source _ ->
           new StatelessOperator(chain, stage, (message, context) -> context.emit(message));
       case Stage.FlatMap flatMap -> new StatelessOperator(chain, stage, flatMap.function());
+      case Stage.KeyedProcess(TableFunction table) when TableOperator.keepsRows(chain, stage) ->
+          new TableOperator(chain, stage, table);
       case Stage.KeyedProcess process when stage.usesEventTime() ->
           new EventTimeKeyedOperator(chain, stage, process);
       case Stage.KeyedProcess process -> new KeyedOperator(chain, stage, process);

@@ -74,7 +74,7 @@ final class DeadLetters {
   }
 
   /** Returns a record of {@code edge} in the form that {@link DeadLetterReplayer} reads. */
-  Message createReplayableMessage(Edge edge, Object key, Object record) {
+  Message createReplayableMessage(Edge edge, @Nullable Object key, Object record) {
     Message original =
         record instanceof Message message
             ? message

@@ -35,7 +35,8 @@ final class EventTimeKeyedOperator extends KeyedOperator {
     retainsPostponedTimers = !precedesEventTimeStageInChain();
   }
 
-  boolean hasTimersForNextBlock() {
+  @Override
+  boolean hasWorkForNextBlock() {
     return postponedTimeMs != Long.MAX_VALUE && !retainsPostponedTimers;
   }
 

@@ -124,6 +124,15 @@ final class HandoffReader implements CallSite {
   }
 
   private void decodeRecord(int senderVersion) {
+    if (target instanceof LookupOperator lookup && edge.isBroadcast()) {
+      if (lookup.getCopy().isObsolete(senderVersion)) {
+        return;
+      }
+      if (length == 0) {
+        target.getInputs().add(LookupOperator.Marker.END_OF_ROWS, BatchKeys.NO_KEY, position, edge);
+        return;
+      }
+    }
     chain.checkCall(this);
     decoder.reset(array, offset, length);
     // Selecting a key again costs less than sending and logging it.

@@ -1,16 +1,38 @@
 package dev.ebb.runtime.operator;
 
 import dev.ebb.api.LookupFunction;
+import dev.ebb.api.Message;
 import dev.ebb.api.Stage;
 import dev.ebb.api.TableUpdate;
+import dev.ebb.runtime.keyed.TaskValue;
 import java.util.UUID;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Runs a {@link LookupFunction}, and applies the updates of its table in their logged order. */
+/**
+ * Runs a {@link LookupFunction}, and applies the updates of its table in their logged order. While
+ * the task's copy is being loaded, it holds its records and its watermark back.
+ */
 final class LookupOperator extends Operator {
+  /** Follows the last row that a {@link TableOperator} sends to a new copy. */
+  enum Marker {
+    END_OF_ROWS
+  }
+
+  private static final int MAX_RELEASES_PER_BLOCK = 10_000;
+
   private final Stage.Lookup lookup;
   private final TableReplica table;
+  private final TableCopy copy;
+  private final HeldRecords heldRecords;
+
+  /** The table's tasks that have not sent all their rows. Null if the copy needs no load. */
+  private final @Nullable TaskValue<Integer> pendingSenderCount;
+
+  private long releaseBlockNumber = -1;
+  private long releasedCallNumber;
+  private int releaseCount;
   private @Nullable UUID viewHash;
   private @Nullable Supplier<Object> view;
 
@@ -19,11 +41,87 @@ final class LookupOperator extends Operator {
     this.lookup = lookup;
     Stage source = chain.topology.graph().getStages().get(lookup.updates().upstreamIndex());
     table = chain.tablesByName.computeIfAbsent(source.name(), _ -> new TableReplica(chain, source));
+    copy = TableCopy.of(chain.topology, source, chain.task.chain());
+    heldRecords = new HeldRecords(chain, stage.name());
+    int senderCount = chain.topology.getShardCount(chain.topology.graph().getChainIndex(source));
+    pendingSenderCount =
+        copy.needsLoad()
+            ? chain.pendingSendersByTable.computeIfAbsent(
+                source.name(), _ -> copy.openLoadProgress(chain.state, senderCount))
+            : null;
+  }
+
+  TableCopy getCopy() {
+    return copy;
+  }
+
+  @Override
+  void loadState() {
+    heldRecords.loadBounds();
+    if (pendingSenderCount != null) {
+      pendingSenderCount.get();
+    }
+  }
+
+  @Override
+  boolean tryHoldRecord(RecordBatch batch, int index) {
+    if (!heldRecords.isActive() && !isLoading()) {
+      return false;
+    }
+    Object record = batch.getRecord(index);
+    if (record instanceof TableUpdate
+        || record instanceof Marker
+        || (releaseBlockNumber == chain.blockNumber && releasedCallNumber == getCallNumber())) {
+      return false;
+    }
+    if (!chain.isSpeculative) {
+      Message message =
+          chain.deadLetters.createReplayableMessage(
+              chain.getEdge(batch.getEdgeId(index)),
+              chain.findKey(batch.getKeyIndex(index)),
+              record);
+      heldRecords.activateQueue();
+      heldRecords.addRecord(message, /* watermarkMs= */ 0);
+    }
+    return true;
+  }
+
+  @Override
+  boolean hasWorkForNextBlock() {
+    return heldRecords.isActive() && !isLoading();
+  }
+
+  @Override
+  long getPostponedTimeMs() {
+    return heldRecords.isActive() ? 0 : Long.MAX_VALUE;
+  }
+
+  @Override
+  boolean fireTimers(BooleanSupplier shouldYield) {
+    if (releaseBlockNumber != chain.blockNumber) {
+      releaseBlockNumber = chain.blockNumber;
+      releasedCallNumber = -1;
+      releaseCount = 0;
+    }
+    if (!hasWorkForNextBlock() || releaseCount == MAX_RELEASES_PER_BLOCK) {
+      return false;
+    }
+    if (heldRecords.releaseFirstRecord()) {
+      releaseCount++;
+      releasedCallNumber = hasWork() ? getCallNumber() : -1;
+    } else {
+      heldRecords.deactivateQueue();
+    }
+    return true;
   }
 
   @Override
   void process(Object record, int keyIndex) {
-    if (!(record instanceof TableUpdate update)) {
+    if (record instanceof Marker) {
+      if (pendingSenderCount != null && !chain.isSpeculative) {
+        pendingSenderCount.set(pendingSenderCount.get() - 1);
+      }
+    } else if (!(record instanceof TableUpdate update)) {
       chain.state.clearMiss();
       try {
         lookup.function().process(record, getView(), this);
@@ -33,6 +131,10 @@ final class LookupOperator extends Operator {
     } else if (!chain.isSpeculative) {
       table.applyUpdate(update);
     }
+  }
+
+  private boolean isLoading() {
+    return pendingSenderCount != null && pendingSenderCount.get() > 0;
   }
 
   private Object getView() {

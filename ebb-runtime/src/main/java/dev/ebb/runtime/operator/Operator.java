@@ -105,6 +105,11 @@ abstract class Operator implements Context<Object>, CallSite {
     return false;
   }
 
+  /** Returns whether the stage needs a block without inputs. Call it between blocks. */
+  boolean hasWorkForNextBlock() {
+    return false;
+  }
+
   /** Returns when the first timer was due that waits for a later block, or the largest long. */
   long getPostponedTimeMs() {
     return Long.MAX_VALUE;

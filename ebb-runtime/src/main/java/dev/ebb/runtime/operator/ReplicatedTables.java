@@ -1,8 +1,23 @@
 package dev.ebb.runtime.operator;
 
+import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.codec.Decoder;
+import dev.ebb.api.codec.Encoder;
+
 /** The tables whose entries belong to no key, so that every new shard of a chain needs them. */
 public final class ReplicatedTables {
   private ReplicatedTables() {}
+
+  /** Returns the store's {@code key} with the table number {@code newTable}. */
+  public static Bytes renumberKey(Bytes key, int newTable) {
+    var decoder = new Decoder(key);
+    decoder.readVarLong();
+    Bytes suffix = decoder.readRaw(decoder.getRemaining());
+    var renumbered = new Encoder();
+    renumbered.writeVarLong(newTable);
+    renumbered.writeRaw(suffix.array(), suffix.offset(), suffix.length());
+    return renumbered.asBytes();
+  }
 
   public static boolean containsTable(String tableName) {
     return tableName.equals(DeadLetterStates.TABLE_NAME) || isInEveryShard(tableName);

@@ -54,6 +54,10 @@ final class SourceTable {
     return entries.get();
   }
 
+  boolean isLoaded() {
+    return entries.peek() != null;
+  }
+
   /** Reads no state, so it finds no source before the first {@link #getEntries}. */
   List<TaskProgress.Source> describeProgress(long nowMs) {
     List<Entry> loaded = Objects.requireNonNullElse(entries.peek(), List.of());

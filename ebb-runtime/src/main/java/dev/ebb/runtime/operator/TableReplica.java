@@ -8,7 +8,6 @@ import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.cluster.io.VersionedCodec;
-import dev.ebb.runtime.graph.Edge;
 import dev.ebb.runtime.graph.StageGraph;
 import dev.ebb.runtime.graph.StageHistories;
 import dev.ebb.runtime.keyed.TaskState;
@@ -35,13 +34,18 @@ import org.jspecify.annotations.Nullable;
 final class TableReplica extends AbstractMap<Object, Object> {
   static final String TABLE_PREFIX = "table/";
 
+  /**
+   * Replaces {@link #TABLE_PREFIX} in the table's own chain, whose tasks have only their own keys.
+   */
+  static final String OWN_ROWS_PREFIX = "table-rows/";
+
   /** An encoded {@link TableUpdate}, and the version of the pipeline that encoded it. */
-  private record Slot(int version, byte[] update) {
+  record Slot(int version, byte[] update) {
     static final Codec<Slot> CODEC = Codecs.ofRecord(Slot.class);
   }
 
   /** The hash is the exclusive or of the slots' hashes, so it does not depend on their order. */
-  private record Summary(int slotCount, long highHash, long lowHash) {
+  record Summary(int slotCount, long highHash, long lowHash) {
     static final Summary EMPTY = new Summary(0, 0, 0);
     static final Codec<Summary> CODEC =
         new VersionedCodec<>("a table", 1, Codecs.ofRecord(Summary.class));
@@ -73,34 +77,32 @@ final class TableReplica extends AbstractMap<Object, Object> {
   TableReplica(ChainContext chain, Stage source) {
     this.chain = chain;
     state = chain.state;
-    StageGraph graph = chain.topology.graph();
-    Edge edge =
-        graph.getEdges().stream()
-            .filter(
-                each ->
-                    each.upstream().index() == source.index()
-                        && graph.getChainIndex(each.target()) == chain.task.chain())
-            .findAny()
-            .orElseThrow();
+    boolean isOwnChain = chain.topology.graph().getChainIndex(source) == chain.task.chain();
     declaredKeyCodec = Objects.requireNonNull(source.keyType()).codec();
     keyCodec =
         StateUpgrade.wrapIndexCodec(
             state, chain.topology.layout(), declaredKeyCodec, this::containsEncoding);
-    updateCodec = edge.input().codec();
+    updateCodec = Objects.requireNonNull(source.findTable()).updateCodec();
     updates =
-        HistoryDecoder.forLink(
-            chain.topology.layout(), chain.topology.getLinkIndex(edge), updateCodec);
+        isOwnChain
+            ? HistoryDecoder.forHistory(
+                chain.topology.layout(),
+                StageHistories.getRowHistory(chain.topology.layout(), source.name()),
+                updateCodec)
+            : HistoryDecoder.forLink(
+                chain.topology.layout(), findLinkIndex(chain, source), updateCodec);
     // A copy that has missed updates is abandoned, since a missed deletion is never sent again.
     OptionalInt copyVersion =
         StageHistories.findCopyVersion(chain.topology.layout(), source.name(), chain.task.chain());
     String suffix = copyVersion.isPresent() ? "-" + copyVersion.getAsInt() : "";
-    String indexTableName = TABLE_PREFIX + source.name() + "/indexes" + suffix;
+    String prefix = (isOwnChain ? OWN_ROWS_PREFIX : TABLE_PREFIX) + source.name();
+    String indexTableName = prefix + "/indexes" + suffix;
     indexTable = state.openTable(indexTableName);
     if (chain.upgrade != null) {
       chain.upgrade.addIndex(indexTableName, declaredKeyCodec);
     }
-    slotTable = state.openTable(TABLE_PREFIX + source.name() + "/slots" + suffix);
-    summaryTable = state.openTable(TABLE_PREFIX + source.name() + "/summary" + suffix);
+    slotTable = state.openTable(prefix + "/slots" + suffix);
+    summaryTable = state.openTable(prefix + "/summary" + suffix);
   }
 
   @Override
@@ -181,6 +183,18 @@ final class TableReplica extends AbstractMap<Object, Object> {
     loadedSlots.clear();
   }
 
+  private static int findLinkIndex(ChainContext chain, Stage source) {
+    StageGraph graph = chain.topology.graph();
+    return graph.getEdges().stream()
+        .filter(
+            edge ->
+                edge.upstream().index() == source.index()
+                    && graph.getChainIndex(edge.target()) == chain.task.chain())
+        .mapToInt(chain.topology::getLinkIndex)
+        .findAny()
+        .orElseThrow();
+  }
+
   private Summary getSummary() {
     if (summary == null || chain.isSpeculative) {
       state.beginKey(summaryTable);
@@ -189,11 +203,11 @@ final class TableReplica extends AbstractMap<Object, Object> {
     return summary;
   }
 
-  private TableUpdate decodeSlot(Slot slot) {
+  TableUpdate decodeSlot(Slot slot) {
     return (TableUpdate) updates.decode(slot.version, new Decoder(Bytes.wrap(slot.update)));
   }
 
-  private Slot readSlot(int index) {
+  Slot readSlot(int index) {
     return selectSlot(index).getExisting(Slot.CODEC);
   }
 

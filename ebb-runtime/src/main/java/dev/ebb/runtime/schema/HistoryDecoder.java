@@ -23,7 +23,11 @@ public final class HistoryDecoder<T> {
 
   /** Returns a decoder of the records that have passed a link of {@code layout}. */
   public static <T> HistoryDecoder<T> forLink(Layout layout, int linkIndex, Codec<T> codec) {
-    SchemaHistory history = layout.links().get(linkIndex).records();
+    return forHistory(layout, layout.links().get(linkIndex).records(), codec);
+  }
+
+  public static <T> HistoryDecoder<T> forHistory(
+      Layout layout, SchemaHistory history, Codec<T> codec) {
     return new HistoryDecoder<>(
         version -> {
           StaleFields staleFields = RestoredFields.findStaleFields(layout, version);

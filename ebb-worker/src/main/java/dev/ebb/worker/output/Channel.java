@@ -209,7 +209,7 @@ public final class Channel {
   }
 
   /** Returns a number below which all slices are acknowledged. */
-  long getAcknowledgedEnd() {
+  public long getAcknowledgedEnd() {
     return oldest == null ? nextSequence : oldest.sequence;
   }
 

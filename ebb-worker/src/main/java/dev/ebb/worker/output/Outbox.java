@@ -9,6 +9,7 @@ import dev.ebb.worker.format.TaskSnapshot;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -51,6 +52,7 @@ public final class Outbox {
   private long[] recordCountsByChain = {};
   private long[] bytesByChain = {};
   private SliceGroup sliceGroup = new SliceGroup();
+  private Set<Integer> tableChains = Set.of();
   private long downstreamBytes;
   private int backlogCount;
   private boolean isThrottling;
@@ -186,6 +188,21 @@ public final class Outbox {
     return getSizeBytes() == 0 ? List.of() : markChannels(_ -> true);
   }
 
+  /** Sets the chains that get a table's rows, or records that become rows. */
+  public void setTableChains(Set<Integer> chains) {
+    tableChains = chains;
+  }
+
+  /** Returns the ends of all channels to those chains, acknowledged or not. */
+  public List<Mark> markTableChannels() {
+    return tableChains.isEmpty()
+        ? List.of()
+        : channels.stream()
+            .filter(channel -> tableChains.contains(channel.getTarget().chain()))
+            .map(channel -> new Mark(channel, channel.getNextSequence()))
+            .toList();
+  }
+
   private List<Mark> markChannels(Predicate<Channel> filter) {
     return channels.stream()
         .filter(filter)
@@ -243,6 +260,7 @@ public final class Outbox {
 
   boolean needsPromptAcknowledgement(int targetChain) {
     return carriesIngressByChain[targetChain]
+        || tableChains.contains(targetChain)
         || isThrottling
         || downstreamBytes > limitBytes.getAsLong() / 4;
   }

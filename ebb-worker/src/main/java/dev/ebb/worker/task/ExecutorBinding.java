@@ -108,7 +108,8 @@ final class ExecutorBinding {
         executor == null ? List.of() : executor.describeSources(nowMs),
         executor == null ? List.of() : executor.describeWatermarks(),
         outputs,
-        executor == null ? List.of() : executor.listCounts());
+        executor == null ? List.of() : executor.listCounts(),
+        executor == null ? null : executor.findLoadingTables());
   }
 
   List<CombineBuffer> takeSnapshot() {

@@ -22,7 +22,8 @@ import java.util.stream.Stream;
 /**
  * A task's unanswered producer batches. A batch may wait for capacity; once admitted, it is
  * acknowledged when it has been processed, and its records for other partitions' keys are in those
- * tasks' logs. Whatever the client sends after the acknowledgement is thus ordered after it.
+ * tasks' logs, and its tables' rows in the logs of all copies. Whatever the client sends after the
+ * acknowledgement is thus ordered after it.
  */
 final class Ingress {
   /** A waiting batch blocks the later responses on its connection, so it cannot wait long. */
@@ -50,7 +51,8 @@ final class Ingress {
 
   private record Unprocessed(Request request, ProduceResult result, long endBlockNumber) {}
 
-  private record InTransit(Request request, ProduceResult result, List<Outbox.Mark> marks) {}
+  private record InTransit(
+      Request request, ProduceResult result, List<Outbox.Mark> marks, List<Outbox.Mark> rowMarks) {}
 
   private final Task task;
   private final TaskServices services;
@@ -91,7 +93,9 @@ final class Ingress {
   /** Moves each batch on as far as the task's progress allows. */
   void advance() {
     while (!waiting.isEmpty()) {
-      if (task.hasCapacity() && !outbox.blocksIngress()) {
+      if (task.hasCapacity()
+          && !outbox.blocksIngress()
+          && !task.getTableFlusher().isAwaitingTable()) {
         admit(waiting.removeFirst());
       } else if (getAgeNanos(waiting.getFirst()) > MAX_WAIT_NANOS) {
         hasRefusedProducer = hasRefusedProducer || waiting.getFirst().isFromOrdinaryProducer();
@@ -100,17 +104,25 @@ final class Ingress {
         break;
       }
     }
+    TableFlusher flusher = task.getTableFlusher();
+    flusher.answerRequests();
+    boolean canMarkRows = flusher.canMarkRows();
     List<Outbox.Mark> marks = null;
+    List<Outbox.Mark> rowMarks = List.of();
     while (!unprocessed.isEmpty()
         && unprocessed.getFirst().endBlockNumber <= inbox.getReleasedEndNumber()
-        && !task.hasQueuedOutputs()) {
+        && !task.hasQueuedOutputs()
+        && canMarkRows) {
       Unprocessed batch = unprocessed.removeFirst();
       if (marks == null) {
         marks = outbox.markIngressInTransit();
+        rowMarks = outbox.markTableChannels();
       }
-      inTransit.add(new InTransit(batch.request, batch.result, marks));
+      inTransit.add(new InTransit(batch.request, batch.result, marks, rowMarks));
     }
-    while (!inTransit.isEmpty() && areAcknowledged(inTransit.getFirst().marks)) {
+    while (!inTransit.isEmpty()
+        && flusher.pollMarks(inTransit.getFirst().rowMarks)
+        && areAcknowledged(inTransit.getFirst().marks)) {
       InTransit batch = inTransit.removeFirst();
       answer(batch.request, batch.result);
       duplicates.onAnswerSent(batch.result);

@@ -46,6 +46,7 @@ public final class Task {
   private final Outbox outbox;
   private final TaskOutputs outputs;
   private final ChangelogRecorder effects;
+  private final TableFlusher tableFlusher;
   private final Ingress ingress;
   private final CallGuard callGuard;
   private final Replay replay;
@@ -84,6 +85,7 @@ public final class Task {
             this::advance);
     outputs = new TaskOutputs(id, services, tracer, state, outbox, snapshot);
     effects = new ChangelogRecorder(state, outputs);
+    tableFlusher = new TableFlusher(this, services, inbox, outbox);
     ingress = new Ingress(this, services, positions, inbox, outbox);
     callGuard = new CallGuard(services.loop()::runOnLargeStack);
     binding =
@@ -113,6 +115,10 @@ public final class Task {
 
   public ChangelogRecorder getChangelogRecorder() {
     return effects;
+  }
+
+  public TableFlusher getTableFlusher() {
+    return tableFlusher;
   }
 
   public Replay getReplay() {
@@ -359,6 +365,10 @@ public final class Task {
   /** Returns whether outputs of processed blocks may be waiting in the store. */
   boolean hasQueuedOutputs() {
     return hasQueuedOutputs;
+  }
+
+  boolean hasUnfinishedWork() {
+    return hasUnfinishedWork;
   }
 
   private boolean needsEmptyBlock(long taskTimeMs) {

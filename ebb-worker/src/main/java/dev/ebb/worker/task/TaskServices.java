@@ -8,6 +8,7 @@ import dev.ebb.worker.trace.Tracer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 
 /**
  * What the tasks of one worker share.
@@ -15,6 +16,8 @@ import java.util.function.IntPredicate;
  * @param isInputAvailable whether all tasks of a source chain are known to run
  * @param isIsolated whether the worker refuses all clients
  * @param onChannelReady receives a channel when it gets slices to send
+ * @param flushRequester sends a request to its target's owner, or loses it
+ * @param mayBeLoadingTable takes the name of a table
  */
 public record TaskServices(
     EventLoop loop,
@@ -27,4 +30,6 @@ public record TaskServices(
     Tracer tracer,
     IntPredicate isInputAvailable,
     BooleanSupplier isIsolated,
-    Consumer<Channel> onChannelReady) {}
+    Consumer<Channel> onChannelReady,
+    Consumer<TableFlusher.Request> flushRequester,
+    Predicate<String> mayBeLoadingTable) {}

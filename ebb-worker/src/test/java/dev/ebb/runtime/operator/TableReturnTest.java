@@ -29,17 +29,14 @@ class TableReturnTest {
   private List<Change> changes = List.of();
 
   @Test
-  void startsEmptyWhenALookUpReturns() {
+  void abandonsItsOldCopyWhenALookUpReturns() {
     addRow(deployVersion("table", true), "stale");
     deployVersion("table", false);
 
     Topology restored = deployVersion("table", true);
 
     assertThat(readRows(restored)).isEmpty();
-    assertThat(changes)
-        .map(Change::description)
-        .contains(
-            "table 'table' starts empty in the chain of stage 'words', so send its content again");
+    assertThat(changes).map(Change::severity).containsOnly(Change.Severity.COMPATIBLE);
     addRow(restored, "fresh");
     assertThat(readRows(deployVersion("table", true))).containsExactly("fresh");
     assertThat(changes).isEmpty();
@@ -56,6 +53,25 @@ class TableReturnTest {
   void keepsItsRowsInAVersionThatStillReadsIt() {
     addRow(deployVersion("table", true), "kept");
     assertThat(readRows(deployVersion("table", true))).containsExactly("kept");
+  }
+
+  @Test
+  void addedLookUpOfAnEarlierReleasesTableIsLossy() {
+    deployVersion("table", false);
+    layout =
+        layout.withStages(
+            layout.stages().stream().map(stage -> stage.withHistory(List.of(), Map.of())).toList());
+    deployVersion("table", false);
+    assertThat(changes).isEmpty();
+
+    deployVersion("table", true);
+
+    assertThat(changes)
+        .filteredOn(change -> change.severity() == Change.Severity.LOSSY)
+        .map(Change::description)
+        .singleElement()
+        .asString()
+        .contains("table 'table' is from a release that kept its rows only in its readers");
   }
 
   private void addRow(Topology topology, String row) {

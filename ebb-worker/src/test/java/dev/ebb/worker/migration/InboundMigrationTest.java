@@ -52,7 +52,8 @@ class InboundMigrationTest {
     Address source = simulation.addMachine("source").getNetwork().getAddress();
     var worker =
         new WorkerServices(
-            new TaskServices(loop, null, null, null, null, null, null, null, null, null, null),
+            new TaskServices(
+                loop, null, null, null, null, null, null, null, null, null, null, null, null),
             network,
             null,
             new BackgroundScheduler(loop),

@@ -1,0 +1,65 @@
+package dev.ebb.coordinator;
+
+import dev.ebb.cluster.TaskId;
+import dev.ebb.cluster.control.ControlMessage;
+import dev.ebb.cluster.control.TaskReport;
+import dev.ebb.cluster.control.WorkerReport;
+import dev.ebb.cluster.metadata.Deployment;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Collects the tables that are being loaded from the tasks' reports, so that their readers' inputs
+ * wait.
+ */
+final class TableLoads {
+  private final Map<TaskId, List<String>> tablesByTask = new HashMap<>();
+
+  /** Only these can feed a table from a connector. */
+  private final Set<TaskId> unreportedSourceTasks = new HashSet<>();
+
+  private ControlMessage.@Nullable LoadingTables announcement;
+
+  TableLoads(Deployment deployment) {
+    deployment.listTasks().stream()
+        .filter(task -> deployment.chains().get(task.chain()).isSource())
+        .forEach(unreportedSourceTasks::add);
+  }
+
+  /** Returns the announcement if {@code report} has changed it. */
+  Optional<ControlMessage.LoadingTables> addReport(WorkerReport report) {
+    for (TaskReport task : report.tasks()) {
+      List<String> tables = task.progress().loadingTables();
+      if (task.phase() == TaskReport.Phase.RUNNING && tables != null) {
+        tablesByTask.compute(task.task(), (_, _) -> tables.isEmpty() ? null : tables);
+        unreportedSourceTasks.remove(task.task());
+      } else if (task.phase() == TaskReport.Phase.STOPPED) {
+        unreportedSourceTasks.remove(task.task());
+      }
+    }
+    var current = new ControlMessage.LoadingTables(listTables());
+    if (!unreportedSourceTasks.isEmpty() || current.equals(announcement)) {
+      return Optional.empty();
+    }
+    announcement = current;
+    return Optional.of(current);
+  }
+
+  List<String> describeWaits() {
+    return listTables().stream()
+        .map(
+            name ->
+                "lookups wait until table '%s' is loaded; if its connector has stopped, restart it, or run 'ebb sources retire'"
+                    .formatted(name))
+        .toList();
+  }
+
+  private List<String> listTables() {
+    return tablesByTask.values().stream().flatMap(List::stream).distinct().sorted().toList();
+  }
+}

@@ -1,0 +1,48 @@
+package dev.ebb.runtime.operator;
+
+import dev.ebb.api.Stage;
+import dev.ebb.api.codec.Codecs;
+import dev.ebb.cluster.metadata.Layout;
+import dev.ebb.runtime.graph.StageHistories;
+import dev.ebb.runtime.graph.Topology;
+import dev.ebb.runtime.keyed.TaskState;
+import dev.ebb.runtime.keyed.TaskValue;
+
+/**
+ * The age of a chain's copy of a table.
+ *
+ * @param version the version of the pipeline in which the copy began, or 0
+ * @param rowsVersion the version since which the table's own tasks keep its rows
+ */
+record TableCopy(Stage table, int chainIndex, int version, int rowsVersion) {
+  static TableCopy of(Topology topology, Stage table, int chainIndex) {
+    Layout layout = topology.layout();
+    return new TableCopy(
+        table,
+        chainIndex,
+        StageHistories.findCopyVersion(layout, table.name(), chainIndex).orElse(0),
+        StageHistories.findCopyVersion(layout, table.name(), topology.graph().getChainIndex(table))
+            .orElse(Integer.MAX_VALUE));
+  }
+
+  /**
+   * Returns whether the table's tasks must send the copy the rows that they had before it began.
+   */
+  boolean needsLoad() {
+    return version > rowsVersion;
+  }
+
+  /** Returns whether an update from {@code senderVersion} was meant for an abandoned copy. */
+  boolean isObsolete(int senderVersion) {
+    return version >= rowsVersion && senderVersion < version;
+  }
+
+  /** Opens the number by which a task at either end tracks the load. */
+  TaskValue<Integer> openLoadProgress(TaskState state, int initialValue) {
+    return new TaskValue<>(
+        state,
+        TableReplica.TABLE_PREFIX + table.name() + "/load-" + chainIndex + "-" + version,
+        Codecs.INT,
+        initialValue);
+  }
+}
