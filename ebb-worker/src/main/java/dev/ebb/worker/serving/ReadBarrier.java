@@ -6,6 +6,7 @@ import dev.ebb.state.StateUnavailableException;
 import dev.ebb.worker.task.GroupCommit;
 import dev.ebb.worker.task.Task;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -27,7 +28,7 @@ public final class ReadBarrier implements AutoCloseable {
 
   private final EventLoop loop;
   private final GroupCommit groupCommit;
-  private final Set<CompletableFuture<Boolean>> queuedReads = new LinkedHashSet<>();
+  private final ArrayDeque<CompletableFuture<Boolean>> queuedReads = new ArrayDeque<>();
   private final Set<Task> tasksToCommit = new LinkedHashSet<>();
   private List<CompletableFuture<Boolean>> readsInFlight = List.of();
   private boolean isCommitting;
@@ -61,9 +62,12 @@ public final class ReadBarrier implements AutoCloseable {
         read,
         isConfirmed -> {
           timeout.cancel();
-          queuedReads.remove(read);
+
           callback.accept(isConfirmed ? Optional.of(result) : Optional.empty());
         });
+    while (!queuedReads.isEmpty() && queuedReads.getFirst().isDone()) {
+      var _ = queuedReads.removeFirst(); // It has timed out.
+    }
     queuedReads.add(read);
     if (!isCommitting) {
       isCommitting = true;
