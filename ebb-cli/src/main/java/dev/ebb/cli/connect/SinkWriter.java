@@ -114,8 +114,13 @@ final class SinkWriter {
     group.announceTransaction(endOffsets);
     producer.flush();
     if (!failures.isEmpty()) {
-      throw new KafkaException(
-          "cannot write to '" + progress.kafkaTopic() + "'", failures.element());
+      // The valid records of a rejected batch fail with an unspecific exception.
+      Exception cause =
+          failures.stream()
+              .filter(failure -> findRejection(failure).isPresent())
+              .findFirst()
+              .orElse(failures.element());
+      throw new KafkaException("cannot write to '" + progress.kafkaTopic() + "'", cause);
     }
     producer.commitTransaction();
     group.advanceOffsets(endOffsets);
@@ -134,8 +139,7 @@ final class SinkWriter {
     if (!skipPolicy.test(recordId)) {
       group.reportRejection(record.partition(), record.offset());
       throw new IOException(
-          description + "; make Kafka accept it, or pass it over with --skip " + recordId,
-          rejection);
+          description + "; make Kafka accept it, or skip it with --skip " + recordId, rejection);
     }
     LOG.warn("Skipping a record: {}", description);
     producer.beginTransaction();
