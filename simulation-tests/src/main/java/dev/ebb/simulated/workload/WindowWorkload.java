@@ -28,13 +28,17 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * Gives each event a random event time, and aggregates it in windows of each kind. Which events are
- * late depends on the faults, but the results must be exact for all others, and every window must
+ * Gives each event a random event time, and aggregates it in windows of each kind. Which old events are
+ * late depends on the faults, but no recent one may be. The results must be exact for all others, and every window must
  * close that ends by the final watermark.
  */
 public final class WindowWorkload implements Workload {
   private static final long MAX_DISORDER_MS = 300;
   private static final int MAX_AGE_MS = 1000;
+
+  /** The rest of the disorder covers the differences between the workers' clocks. */
+  private static final int MAX_RECENT_AGE_MS = 100;
+
   private static final int GROUP_COUNT = 6;
   private static final OutputTag<Event> LATE = new OutputTag<>("late", Event.CODEC);
   private static final List<Windows> KINDS =
@@ -55,14 +59,7 @@ public final class WindowWorkload implements Workload {
   public void defineStages(Stream<Event> events) {
     Stream<Event> stamped =
         events
-            .flatMap(
-                "stamp",
-                (Event event, Context<Event> context) ->
-                    context.emit(
-                        event.withValues(
-                            Event.mixHash(event.key(), event.sequence()),
-                            context.getTimeMs() - context.getRandom().nextInt(MAX_AGE_MS))),
-                Event.CODEC)
+            .flatMap("stamp", WindowWorkload::stampEvent, Event.CODEC)
             .trackEventTime(
                 "time", Event::witness, Duration.ofMillis(MAX_DISORDER_MS), Duration.ofSeconds(1));
     stamped.sinkTo("stamped", Event::toMessage);
@@ -92,6 +89,7 @@ public final class WindowWorkload implements Workload {
     require(!topic.equals(Pipeline.DEAD_LETTER_TOPIC), "unexpected dead letter %s", message);
     Event event = Event.fromMessage(message);
     require(getOutputs(topic).add(event), "%s has %s twice", topic, event);
+    require(!topic.startsWith("late") || !isRecent(event), "a watermark has overtaken %s", event);
   }
 
   @Override
@@ -103,6 +101,17 @@ public final class WindowWorkload implements Workload {
     long watermarkMs = stamped.stream().mapToLong(Event::witness).max().orElse(0) - MAX_DISORDER_MS;
     return IntStream.range(0, KINDS.size())
         .allMatch(kind -> getOutputs("results-" + kind).equals(computeResults(kind, watermarkMs)));
+  }
+
+  /** The lowest bit of the hash says whether the event is recent. */
+  private static void stampEvent(Event event, Context<Event> context) {
+    int ageMs = context.getRandom().nextInt(MAX_AGE_MS);
+    long hash = 2 * Event.mixHash(event.key(), event.sequence()) + (ageMs <= MAX_RECENT_AGE_MS ? 1 : 0);
+    context.emit(event.withValues(hash, context.getTimeMs() - ageMs));
+  }
+
+  private static boolean isRecent(Event stamped) {
+    return (stamped.hash() & 1) != 0;
   }
 
   /** Compares a list that has a time to live with one that this function expires itself. */
