@@ -1,5 +1,6 @@
 package dev.ebb.simulated;
 
+import dev.ebb.cluster.TaskId;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ebb.api.Context;
@@ -30,6 +31,8 @@ class WatermarkExchangeTest {
   private Simulation simulation;
   private SimulatedCluster cluster;
   private NumberClient client;
+  private boolean failsOnNextRecord;
+  private long failingTimeMs;
 
   @ParameterizedTest(name = "{0} shards")
   @ValueSource(ints = {6, 96})
@@ -60,13 +63,36 @@ class WatermarkExchangeTest {
   void closesWindowsAfterAggregatorFails() {
     startCluster(6, /* dropsRecords= */ false);
 
-    cluster.listNodes(SimulatedNode::isWorker).getFirst().stop(Machine::crash);
+    cluster.getNode(cluster.readMetadata().getOwnerships().listRoutes().stream().filter(route -> route.task().equals(new TaskId(0, 0))).findFirst().orElseThrow().owner().node()).stop(Machine::crash);
     long crashTimeMs = cluster.getLoop().getWallTimeMs();
 
     cluster.waitUntil(
         "a later window closes", () -> !client.listReceived("starts", crashTimeMs).isEmpty());
     cluster.waitForStatus("all tasks run", ClusterStatus::isReady);
     assertThat(cluster.findStatus().orElseThrow().deadLetters()).isZero();
+  }
+
+  @Test
+  void closesWindowsOfOtherTasksWhileOneIsStopped() {
+    startCluster(6, /* dropsRecords= */ false);
+
+    failsOnNextRecord = true;
+    cluster.waitForStatus("a task stops", status -> status.waits().toString().contains("stopped"));
+    long laterTimeMs = cluster.getLoop().getWallTimeMs() + 5000;
+
+    cluster.waitUntil("a later window closes", () -> !client.listReceived("starts", laterTimeMs).isEmpty());
+    assertThat(cluster.findStatus().orElseThrow().isReady()).isFalse();
+  }
+
+  private long failOnOneRecord(long timeMs) {
+    if (failsOnNextRecord) {
+      failsOnNextRecord = false;
+      failingTimeMs = timeMs;
+    }
+    if (timeMs == failingTimeMs) {
+      throw new NoClassDefFoundError("the record " + timeMs + " stops its task");
+    }
+    return timeMs;
   }
 
   private Map<String, Long> countMessages() {
@@ -86,7 +112,9 @@ class WatermarkExchangeTest {
             Codecs.LONG)
         .trackEventTime("time", timeMs -> timeMs, Duration.ofMillis(500), Duration.ofSeconds(5))
         .filter("select", _ -> !dropsRecords)
+        .startNewChain()
         .keyBy(timeMs -> timeMs, KeyType.LONG)
+        .map("check", this::failOnOneRecord, Codecs.LONG)
         .window(Windows.tumbling(Duration.ofSeconds(1)), timeMs -> timeMs)
         .aggregate("count", _ -> 1L, Long::sum, Codecs.LONG)
         .sinkTo("starts", result -> NumberClient.toMessage(result.window().startMs()));

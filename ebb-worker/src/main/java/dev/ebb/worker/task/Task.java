@@ -95,7 +95,7 @@ public final class Task {
         new Replay(id, lifecycle, inbox, positions, outputs, callGuard, this::scheduleExecution);
     execution = new TaskExecution(this, services, state, inbox, outbox, binding);
     stalls = new StallTracker(outbox, binding, services.isInputAvailable(), services.isIsolated());
-    watermarks = new TaskWatermarks(outbox);
+    watermarks = new TaskWatermarks(new WatermarkPublisher(outbox, services.loop()::getNanoTime));
     inbox.setFirstInputs(this::takeFirstInputs);
     hasQueuedOutputs = BoundedOutput.hasQueueTable(snapshot.tableNames());
     hasUnfinishedWork = hasQueuedOutputs;

@@ -12,31 +12,16 @@ import java.util.ArrayDeque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The watermarks that one task sends and receives. Those of a block are published once the block is
- * durable, and the targets' logs hold all slices up to it. They can then take any path to any owner
- * of a target without overtaking a record.
- */
+/** The watermarks that one task sends and receives. */
 public final class TaskWatermarks {
-  /** While a target is down, later blocks replace one report instead of queuing more. */
-  private static final int MAX_PENDING_REPORTS = 16;
-
-  private record BlockReport(long blockNumber, WatermarkReport report) {}
-
-  private record PendingReport(BlockReport block, SliceGroup slices) {}
-
-  private final Outbox outbox;
+  private final WatermarkPublisher publisher;
   private final WatermarkInbox inbox = new WatermarkInbox();
-  private final ArrayDeque<PendingReport> pendingReports = new ArrayDeque<>();
-  private @Nullable BlockReport unqueuedReport;
-  private WatermarkReport publishedReport = WatermarkReport.EMPTY;
-  private long releasedEndNumber;
   private boolean isUsed;
   private int requiredVersion;
   private long minBlockIntervalMs;
 
-  TaskWatermarks(Outbox outbox) {
-    this.outbox = outbox;
+  TaskWatermarks(WatermarkPublisher publisher) {
+    this.publisher = publisher;
   }
 
   /** Returns whether a stage had a watermark in the task's last block. */
@@ -44,16 +29,9 @@ public final class TaskWatermarks {
     return isUsed;
   }
 
-  /** Returns the latest report that has no record in flight before it. */
-  public WatermarkReport publishReport() {
-    while (!pendingReports.isEmpty()
-        && pendingReports.getFirst().block.blockNumber < releasedEndNumber
-        && pendingReports.getFirst().slices.isAcknowledged()) {
-      publishedReport = pendingReports.removeFirst().block.report;
-      queueReport();
-    }
-    return publishedReport;
-  }
+  public PublishedWatermarks publishWatermarks() {
+ return publisher.publishWatermarks();
+}
 
   /**
    * Takes the part of a summary that the task's chain reads, for its next block.
@@ -78,13 +56,12 @@ public final class TaskWatermarks {
     isUsed = executor.hasWatermarks();
     WatermarkReport report = isUsed ? executor.createWatermarkReport() : null;
     if (report != null) {
-      unqueuedReport = new BlockReport(blockNumber, report);
-      queueReport();
+      publisher.addReport(blockNumber, report);
     }
   }
 
   void onBlocksReleased(long endBlockNumber) {
-    releasedEndNumber = Math.max(releasedEndNumber, endBlockNumber);
+    publisher.onBlocksReleased(endBlockNumber);
   }
 
   /** An empty block of a source task is its heartbeat: once logged, it confirms the silence. */
@@ -99,12 +76,5 @@ public final class TaskWatermarks {
     List<LinkWatermark> links =
         version < requiredVersion ? List.of() : inbox.takeWatermarks(timeMs);
     return links.isEmpty() ? List.of() : List.of(new Input.Watermarks(links));
-  }
-
-  private void queueReport() {
-    if (unqueuedReport != null && pendingReports.size() < MAX_PENDING_REPORTS) {
-      pendingReports.add(new PendingReport(unqueuedReport, outbox.closeSliceGroup()));
-      unqueuedReport = null;
-    }
   }
 }

@@ -19,7 +19,7 @@ final class AggregatorClient implements AutoCloseable {
   private long receiveNanos;
 
   AggregatorClient(
-      EventLoop loop, Network network, Member member, Consumer<WatermarkSummary> onSummary) {
+      EventLoop loop, Network network, Member member, Consumer<WatermarkMessage.Summary> onSummary) {
     this.loop = loop;
     aggregator = member.getIncarnation();
     receiveNanos = loop.getNanoTime();
@@ -29,7 +29,7 @@ final class AggregatorClient implements AutoCloseable {
             WatermarkMessage.PROTOCOL,
             loop,
             (_, message) -> {
-              if (message instanceof WatermarkMessage.Summary(WatermarkSummary summary)) {
+              if (message instanceof WatermarkMessage.Summary summary) {
                 receiveNanos = loop.getNanoTime();
                 onSummary.accept(summary);
               }

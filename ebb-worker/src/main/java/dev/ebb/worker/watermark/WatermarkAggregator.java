@@ -1,5 +1,6 @@
 package dev.ebb.worker.watermark;
 
+import dev.ebb.worker.task.PublishedWatermarks;
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.io.Connection;
 import dev.ebb.cluster.io.EventLoop;
@@ -26,7 +27,7 @@ final class WatermarkAggregator implements Receiver<WatermarkMessage> {
   private static final class Session {
     WatermarkMessage.Report latest;
     long receiveNanos;
-    WatermarkSummary sentSummary = WatermarkSummary.EMPTY;
+    WatermarkMessage.Summary sentSummary = WatermarkMessage.Summary.EMPTY;
     long sendNanos;
 
     Session(WatermarkMessage.Report first, long nowNanos) {
@@ -77,17 +78,17 @@ final class WatermarkAggregator implements Receiver<WatermarkMessage> {
       }
     }
     // The last report of a fenced worker would hold back those of its tasks' new owners.
-    List<WatermarkReport> reports =
+    List<PublishedWatermarks> reports =
         sessions.values().stream()
             .filter(session -> isLive.test(session.latest.sender()))
-            .map(session -> session.latest.report())
+            .map(session -> session.latest.watermarks())
             .toList();
-    WatermarkSummary summary = WatermarkReport.mergeReports(reports).createSummary();
+    var summary = WatermarkMessage.Summary.of(PublishedWatermarks.mergeAll(reports));
     sessions.forEach(
         (connection, session) -> {
           if (!summary.equals(session.sentSummary)
               || nowNanos - session.sendNanos >= WatermarkMessage.KEEPALIVE_INTERVAL_NANOS) {
-            connection.send(new WatermarkMessage.Summary(summary));
+            connection.send(summary);
             session.sentSummary = summary;
             session.sendNanos = nowNanos;
           }

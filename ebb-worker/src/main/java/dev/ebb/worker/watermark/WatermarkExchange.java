@@ -1,5 +1,9 @@
 package dev.ebb.worker.watermark;
 
+import dev.ebb.cluster.control.Route;
+import java.util.Set;
+import dev.ebb.cluster.TaskId;
+import dev.ebb.worker.task.PublishedWatermarks;
 import dev.ebb.cluster.control.ControlPlane;
 import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.EventLoop;
@@ -16,9 +20,9 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends the watermarks of all of a worker's tasks as one report to the aggregator, which is the
- * running worker with the lowest id, and gives its summaries to the tasks. A worker whose tasks
- * have no watermarks sends nothing. journal/decisions/watermark-exchange.md has the alternatives.
+ * Sends the watermarks of all of a worker's tasks as one report to the aggregator, and gives its
+ * summaries to the tasks. A worker whose tasks have no watermarks sends nothing.
+ * journal/decisions/watermark-exchange.md has the alternatives.
  */
 public final class WatermarkExchange implements AutoCloseable {
   private static final long MIN_INTERVAL_MS = 100;
@@ -35,7 +39,7 @@ public final class WatermarkExchange implements AutoCloseable {
   private final Cancellable listener;
   private @Nullable AggregatorClient client;
   private List<Task> tasks = List.of();
-  private WatermarkSummary summary = WatermarkSummary.EMPTY;
+  private WatermarkMessage.Summary summary = WatermarkMessage.Summary.EMPTY;
   private long intervalMs = MIN_INTERVAL_MS;
   private long exchangeTimeMs;
 
@@ -73,12 +77,12 @@ public final class WatermarkExchange implements AutoCloseable {
       disconnect();
       return;
     }
-    List<Member> workers =
-        control.getMembers().stream()
-            .filter(member -> member.isRunning() && member.descriptor().isWorker())
-            .toList();
-    intervalMs = computeIntervalMs(Math.max(tasks.size(), workers.size()));
-    workers.stream().min(Comparator.comparing(Member::getNodeId)).ifPresent(this::sendReport);
+    int nodeCount = (int) control.getMembers().stream().filter(Member::isRunning).count();
+    intervalMs = computeIntervalMs(Math.max(tasks.size(), nodeCount));
+    Member aggregator = findAggregator();
+    if (aggregator != null) {
+      sendReport(aggregator);
+    }
     if (!tasks.equals(earlierTasks)) {
       distributeSummary(summary);
     }
@@ -101,6 +105,21 @@ public final class WatermarkExchange implements AutoCloseable {
     return Math.clamp(factor * MIN_INTERVAL_MS, MIN_INTERVAL_MS, MAX_INTERVAL_MS);
   }
 
+  /** Returns the first live owner of a task. A worker without tasks may still be starting. */
+  private @Nullable Member findAggregator() {
+    Layout current = layout.get();
+    for (int chain = 0; chain < current.chains().size(); chain++) {
+      for (int shard = 0; shard < current.getShardCount(chain); shard++) {
+        Route route = control.getRoute(new TaskId(chain, shard));
+        Member owner = route == null ? null : control.findLiveMember(route.owner());
+        if (owner != null) {
+          return owner;
+        }
+      }
+    }
+    return null;
+  }
+
   private void sendReport(Member aggregator) {
     if (client != null && !client.getAggregator().equals(aggregator.getIncarnation())) {
       disconnect();
@@ -112,19 +131,17 @@ public final class WatermarkExchange implements AutoCloseable {
       client = new AggregatorClient(loop, network, aggregator, this::distributeSummary);
     }
     var report =
-        WatermarkReport.mergeReports(
-            tasks.stream().map(task -> task.getWatermarks().publishReport()).toList());
+        PublishedWatermarks.mergeAll(
+            tasks.stream().map(task -> task.getWatermarks().publishWatermarks()).toList());
     client.sendReport(new WatermarkMessage.Report(control.getSelf().getIncarnation(), report));
   }
 
-  private void distributeSummary(WatermarkSummary latest) {
-    summary = latest;
-    var summariesByChain = new HashMap<Integer, WatermarkSummary>();
+  private void distributeSummary(WatermarkMessage.Summary received) {
+    summary = received;
+    Set<TaskId> laggingTargets = Set.copyOf(received.laggingTargets());
     for (Task task : tasks) {
-      WatermarkSummary selected =
-          summariesByChain.computeIfAbsent(
-              task.getId().chain(), chain -> latest.selectLinksTo(chain, layout.get()));
-      task.getWatermarks().offerSummary(selected, intervalMs);
+      WatermarkSummary valid = laggingTargets.contains(task.getId()) ? received.delivered() : received.latest();
+      task.getWatermarks().offerSummary(valid.selectLinksTo(task.getId().chain(), layout.get()), intervalMs);
     }
   }
 

@@ -1,5 +1,8 @@
 package dev.ebb.worker.watermark;
 
+import java.util.List;
+import dev.ebb.cluster.TaskId;
+import dev.ebb.worker.task.PublishedWatermarks;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.io.Protocol;
@@ -18,7 +21,14 @@ sealed interface WatermarkMessage {
   /** Each side closes a connection that is silent for this time. That only delays watermarks. */
   long SILENCE_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
 
-  record Report(Incarnation sender, WatermarkReport report) implements WatermarkMessage {}
+  record Report(Incarnation sender, PublishedWatermarks watermarks) implements WatermarkMessage {}
 
-  record Summary(WatermarkSummary summary) implements WatermarkMessage {}
+  /** The summaries of both reports of {@link PublishedWatermarks}. */
+  record Summary(WatermarkSummary delivered, WatermarkSummary latest, List<TaskId> laggingTargets) implements WatermarkMessage {
+    static final Summary EMPTY = new Summary(WatermarkSummary.EMPTY, WatermarkSummary.EMPTY, List.of());
+
+    static Summary of(PublishedWatermarks all) {
+      return new Summary(all.delivered().createSummary(), all.latest().createSummary(), all.laggingTargets());
+    }
+  }
 }
