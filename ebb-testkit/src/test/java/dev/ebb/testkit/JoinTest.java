@@ -127,7 +127,9 @@ class JoinTest {
     return texts.trackEventTime("time-" + topic, Long::parseLong, Duration.ZERO, idleTimeout);
   }
 
-  /** {@code inputStages} adds the stages between a topic and the join, whose records have one key. */
+  /**
+   * {@code inputStages} adds the stages between a topic and the join, whose records have one key.
+   */
   private static Consumer<Pipeline> defineJoin(
       BiFunction<String, Stream<String>, Stream<String>> inputStages) {
     return pipeline -> {

@@ -1,6 +1,5 @@
 package dev.ebb.simulated;
 
-import dev.ebb.cluster.TaskId;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ebb.api.Context;
@@ -9,10 +8,10 @@ import dev.ebb.api.Message;
 import dev.ebb.api.Pipeline;
 import dev.ebb.api.Windows;
 import dev.ebb.api.codec.Codecs;
+import dev.ebb.cluster.TaskId;
 import dev.ebb.coordinator.ClusterStatus;
 import dev.ebb.simulated.cluster.ClusterConfig;
 import dev.ebb.simulated.cluster.SimulatedCluster;
-import dev.ebb.simulated.cluster.SimulatedNode;
 import dev.ebb.simulated.cluster.TrafficMeter;
 import dev.ebb.simulation.Machine;
 import dev.ebb.simulation.Simulation;
@@ -63,7 +62,15 @@ class WatermarkExchangeTest {
   void closesWindowsAfterAggregatorFails() {
     startCluster(6, /* dropsRecords= */ false);
 
-    cluster.getNode(cluster.readMetadata().getOwnerships().listRoutes().stream().filter(route -> route.task().equals(new TaskId(0, 0))).findFirst().orElseThrow().owner().node()).stop(Machine::crash);
+    cluster
+        .getNode(
+            cluster.readMetadata().getOwnerships().listRoutes().stream()
+                .filter(route -> route.task().equals(new TaskId(0, 0)))
+                .findFirst()
+                .orElseThrow()
+                .owner()
+                .node())
+        .stop(Machine::crash);
     long crashTimeMs = cluster.getLoop().getWallTimeMs();
 
     cluster.waitUntil(
@@ -80,7 +87,8 @@ class WatermarkExchangeTest {
     cluster.waitForStatus("a task stops", status -> status.waits().toString().contains("stopped"));
     long laterTimeMs = cluster.getLoop().getWallTimeMs() + 5000;
 
-    cluster.waitUntil("a later window closes", () -> !client.listReceived("starts", laterTimeMs).isEmpty());
+    cluster.waitUntil(
+        "a later window closes", () -> !client.listReceived("starts", laterTimeMs).isEmpty());
     assertThat(cluster.findStatus().orElseThrow().isReady()).isFalse();
   }
 

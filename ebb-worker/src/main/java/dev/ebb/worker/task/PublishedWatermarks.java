@@ -21,7 +21,8 @@ public record PublishedWatermarks(
     return new PublishedWatermarks(
         laggingTargets.isEmpty()
             ? latest
-            : WatermarkReport.mergeReports(all.stream().map(PublishedWatermarks::delivered).toList()),
+            : WatermarkReport.mergeReports(
+                all.stream().map(PublishedWatermarks::delivered).toList()),
         latest,
         laggingTargets);
   }

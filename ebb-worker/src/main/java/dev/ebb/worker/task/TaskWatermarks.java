@@ -6,11 +6,7 @@ import dev.ebb.runtime.watermark.WatermarkInbox;
 import dev.ebb.runtime.watermark.WatermarkReport;
 import dev.ebb.runtime.watermark.WatermarkSummary;
 import dev.ebb.worker.format.Input;
-import dev.ebb.worker.output.Outbox;
-import dev.ebb.worker.output.SliceGroup;
-import java.util.ArrayDeque;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** The watermarks that one task sends and receives. */
 public final class TaskWatermarks {
@@ -30,8 +26,8 @@ public final class TaskWatermarks {
   }
 
   public PublishedWatermarks publishWatermarks() {
- return publisher.publishWatermarks();
-}
+    return publisher.publishWatermarks();
+  }
 
   /**
    * Takes the part of a summary that the task's chain reads, for its next block.

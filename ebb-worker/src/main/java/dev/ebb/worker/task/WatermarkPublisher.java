@@ -84,7 +84,9 @@ final class WatermarkPublisher {
   }
 
   private void bypassLaggingTargets() {
-    if (markedReport != null && hasExceededThreshold(markedReport.markNanos) && isDurable(markedReport.block)) {
+    if (markedReport != null
+        && hasExceededThreshold(markedReport.markNanos)
+        && isDurable(markedReport.block)) {
       latest = markedReport.block;
       laggingTargets =
           markedReport.marks.stream()
@@ -96,7 +98,8 @@ final class WatermarkPublisher {
     if (markedReport == null
         && !pendingReports.isEmpty()
         && hasExceededThreshold(pendingReports.getFirst().queueNanos)) {
-      BlockReport newest = Objects.requireNonNullElse(unqueuedReport, pendingReports.getLast().block);
+      BlockReport newest =
+          Objects.requireNonNullElse(unqueuedReport, pendingReports.getLast().block);
       markedReport = new MarkedReport(newest, outbox.markUnacknowledged(), nanoClock.getAsLong());
     }
   }

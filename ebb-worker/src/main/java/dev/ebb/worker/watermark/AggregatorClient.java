@@ -5,7 +5,6 @@ import dev.ebb.cluster.io.Connection;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.Network;
 import dev.ebb.cluster.metadata.Member;
-import dev.ebb.runtime.watermark.WatermarkSummary;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +18,10 @@ final class AggregatorClient implements AutoCloseable {
   private long receiveNanos;
 
   AggregatorClient(
-      EventLoop loop, Network network, Member member, Consumer<WatermarkMessage.Summary> onSummary) {
+      EventLoop loop,
+      Network network,
+      Member member,
+      Consumer<WatermarkMessage.Summary> onSummary) {
     this.loop = loop;
     aggregator = member.getIncarnation();
     receiveNanos = loop.getNanoTime();

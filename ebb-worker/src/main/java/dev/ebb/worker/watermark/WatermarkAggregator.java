@@ -1,12 +1,11 @@
 package dev.ebb.worker.watermark;
 
-import dev.ebb.worker.task.PublishedWatermarks;
 import dev.ebb.cluster.Incarnation;
+import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.io.Connection;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.Receiver;
-import dev.ebb.runtime.watermark.WatermarkReport;
-import dev.ebb.runtime.watermark.WatermarkSummary;
+import dev.ebb.worker.task.PublishedWatermarks;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -24,14 +23,14 @@ final class WatermarkAggregator implements Receiver<WatermarkMessage> {
   /** Bounds the rate of messages in a large cluster, whose reports arrive less evenly. */
   private static final Duration BATCH_DELAY_PER_WORKER = Duration.ofNanos(250_000);
 
+  private record ReceivedReport(long number, PublishedWatermarks watermarks, long receiveNanos) {}
+
   private static final class Session {
-    WatermarkMessage.Report latest;
     long receiveNanos;
     WatermarkMessage.Summary sentSummary = WatermarkMessage.Summary.EMPTY;
     long sendNanos;
 
-    Session(WatermarkMessage.Report first, long nowNanos) {
-      latest = first;
+    Session(long nowNanos) {
       sendNanos = nowNanos;
     }
   }
@@ -39,6 +38,14 @@ final class WatermarkAggregator implements Receiver<WatermarkMessage> {
   private final EventLoop loop;
   private final Predicate<Incarnation> isLive;
   private final Map<Connection<WatermarkMessage>, Session> sessions = new LinkedHashMap<>();
+
+  /**
+   * A task that moves keeps its old owner's report meanwhile, or frequent moves would leave no
+   * summary complete.
+   */
+  private final Map<TaskId, ReceivedReport> reportsByTask = new LinkedHashMap<>();
+
+  private long reportCount;
   private boolean isBroadcastScheduled;
 
   WatermarkAggregator(EventLoop loop, Predicate<Incarnation> isLive) {
@@ -53,9 +60,12 @@ final class WatermarkAggregator implements Receiver<WatermarkMessage> {
       return;
     }
     long nowNanos = loop.getNanoTime();
-    Session session = sessions.computeIfAbsent(connection, _ -> new Session(report, nowNanos));
-    session.latest = report;
+    Session session = sessions.computeIfAbsent(connection, _ -> new Session(nowNanos));
     session.receiveNanos = nowNanos;
+    if (isLive.test(report.sender())) {
+      var received = new ReceivedReport(reportCount++, report.watermarks(), nowNanos);
+      report.tasks().forEach(task -> reportsByTask.put(task, received));
+    }
     if (!isBroadcastScheduled) {
       isBroadcastScheduled = true;
       loop.schedule(
@@ -77,13 +87,15 @@ final class WatermarkAggregator implements Receiver<WatermarkMessage> {
         closeSession(entry.getKey());
       }
     }
-    // The last report of a fenced worker would hold back those of its tasks' new owners.
-    List<PublishedWatermarks> reports =
-        sessions.values().stream()
-            .filter(session -> isLive.test(session.latest.sender()))
-            .map(session -> session.latest.watermarks())
-            .toList();
-    var summary = WatermarkMessage.Summary.of(PublishedWatermarks.mergeAll(reports));
+    reportsByTask
+        .values()
+        .removeIf(
+            report -> nowNanos - report.receiveNanos > WatermarkMessage.SILENCE_TIMEOUT_NANOS);
+    var reportsByNumber = new LinkedHashMap<Long, PublishedWatermarks>();
+    reportsByTask.values().forEach(report -> reportsByNumber.put(report.number, report.watermarks));
+    var summary =
+        WatermarkMessage.Summary.of(
+            PublishedWatermarks.mergeAll(List.copyOf(reportsByNumber.values())));
     sessions.forEach(
         (connection, session) -> {
           if (!summary.equals(session.sentSummary)

@@ -1,21 +1,18 @@
 package dev.ebb.worker.watermark;
 
-import dev.ebb.cluster.control.Route;
-import java.util.Set;
 import dev.ebb.cluster.TaskId;
-import dev.ebb.worker.task.PublishedWatermarks;
 import dev.ebb.cluster.control.ControlPlane;
+import dev.ebb.cluster.control.Route;
 import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.Network;
 import dev.ebb.cluster.metadata.Layout;
 import dev.ebb.cluster.metadata.Member;
-import dev.ebb.runtime.watermark.WatermarkReport;
 import dev.ebb.runtime.watermark.WatermarkSummary;
+import dev.ebb.worker.task.PublishedWatermarks;
 import dev.ebb.worker.task.Task;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -133,15 +130,19 @@ public final class WatermarkExchange implements AutoCloseable {
     var report =
         PublishedWatermarks.mergeAll(
             tasks.stream().map(task -> task.getWatermarks().publishWatermarks()).toList());
-    client.sendReport(new WatermarkMessage.Report(control.getSelf().getIncarnation(), report));
+    client.sendReport(
+        new WatermarkMessage.Report(
+            control.getSelf().getIncarnation(), tasks.stream().map(Task::getId).toList(), report));
   }
 
   private void distributeSummary(WatermarkMessage.Summary received) {
     summary = received;
     Set<TaskId> laggingTargets = Set.copyOf(received.laggingTargets());
     for (Task task : tasks) {
-      WatermarkSummary valid = laggingTargets.contains(task.getId()) ? received.delivered() : received.latest();
-      task.getWatermarks().offerSummary(valid.selectLinksTo(task.getId().chain(), layout.get()), intervalMs);
+      WatermarkSummary valid =
+          laggingTargets.contains(task.getId()) ? received.delivered() : received.latest();
+      task.getWatermarks()
+          .offerSummary(valid.selectLinksTo(task.getId().chain(), layout.get()), intervalMs);
     }
   }
 

@@ -28,9 +28,9 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * Gives each event a random event time, and aggregates it in windows of each kind. Which old events are
- * late depends on the faults, but no recent one may be. The results must be exact for all others, and every window must
- * close that ends by the final watermark.
+ * Gives each event a random event time, and aggregates it in windows of each kind. Which old events
+ * are late depends on the faults, but no recent one may be. The results must be exact for all
+ * others, and every window must close that ends by the final watermark.
  */
 public final class WindowWorkload implements Workload {
   private static final long MAX_DISORDER_MS = 300;
@@ -106,7 +106,8 @@ public final class WindowWorkload implements Workload {
   /** The lowest bit of the hash says whether the event is recent. */
   private static void stampEvent(Event event, Context<Event> context) {
     int ageMs = context.getRandom().nextInt(MAX_AGE_MS);
-    long hash = 2 * Event.mixHash(event.key(), event.sequence()) + (ageMs <= MAX_RECENT_AGE_MS ? 1 : 0);
+    long hash =
+        2 * Event.mixHash(event.key(), event.sequence()) + (ageMs <= MAX_RECENT_AGE_MS ? 1 : 0);
     context.emit(event.withValues(hash, context.getTimeMs() - ageMs));
   }
 
