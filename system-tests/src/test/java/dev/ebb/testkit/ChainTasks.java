@@ -17,8 +17,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /** One task for each chain of a pipeline. Handoffs stay in flight until they are delivered. */
 final class ChainTasks implements ChainOutput {
@@ -30,6 +32,7 @@ final class ChainTasks implements ChainOutput {
   private final List<Task> tasks = new ArrayList<>();
   private final Queue<Handoff> handoffs = new ArrayDeque<>();
   private final List<String> outputs = new ArrayList<>();
+  private final TestWatermarkExchange watermarks = new TestWatermarkExchange();
   private Topology topology;
   private long timeMs = SingleTask.START_MS;
   private long blockNumber;
@@ -71,6 +74,7 @@ final class ChainTasks implements ChainOutput {
         runBlock(chain.index(), executor -> executor.offerMessage(Format.TEXT.toMessage(text)));
       }
     }
+    exchangeWatermarks();
   }
 
   void advanceTime(long durationMs) {
@@ -84,6 +88,7 @@ final class ChainTasks implements ChainOutput {
     while (!handoffs.isEmpty()) {
       Handoff next = handoffs.remove();
       runBlock(next.targetChain, task -> task.offerHandoff(next.record, next.senderVersion));
+      exchangeWatermarks();
     }
   }
 
@@ -108,13 +113,31 @@ final class ChainTasks implements ChainOutput {
                 .decodeUtf8());
   }
 
+  /** Passes watermarks on until a handoff is in flight, which they must not overtake. */
+  private void exchangeWatermarks() {
+    while (handoffs.isEmpty()) {
+      watermarks.distributeSummary(topology);
+      OptionalInt dueChain =
+          IntStream.range(0, tasks.size())
+              .filter(chain -> watermarks.needsBlock(new TaskId(chain, 0), timeMs))
+              .findFirst();
+      if (dueChain.isEmpty()) {
+        return;
+      }
+      runBlock(dueChain.getAsInt(), _ -> {});
+    }
+  }
+
   private void runBlock(int chain, Consumer<ChainExecutor> input) {
     ChainExecutor executor = tasks.get(chain).executor;
+    var task = new TaskId(chain, 0);
     executor.beginBlock(blockNumber++, timeMs);
+    executor.offerWatermarks(watermarks.takeWatermarks(task, timeMs));
     drainExecutor(executor);
     input.accept(executor);
     drainExecutor(executor);
     executor.finishBlock();
+    watermarks.publishReport(task, Objects.requireNonNull(executor.createWatermarkReport()));
   }
 
   private static void drainExecutor(ChainExecutor executor) {
