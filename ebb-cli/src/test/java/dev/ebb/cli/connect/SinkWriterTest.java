@@ -32,7 +32,8 @@ class SinkWriterTest {
     }
 
     @Override
-    public synchronized Future<RecordMetadata> send(ProducerRecord<byte[], byte[]> record, Callback callback) {
+    public synchronized Future<RecordMetadata> send(
+        ProducerRecord<byte[], byte[]> record, Callback callback) {
       if (callback != null) {
         callbacksByOffset.put((int) record.value()[0], callback);
       }
@@ -58,7 +59,8 @@ class SinkWriterTest {
 
   @Test
   void copiesTheEarlierRecordsAndNamesTheRejectedOne() {
-    assertThatThrownBy(() -> copyRecords(_ -> false)).hasMessageContainingAll("no key", "--skip 0:2");
+    assertThatThrownBy(() -> copyRecords(_ -> false))
+        .hasMessageContainingAll("no key", "--skip 0:2");
 
     assertThat(listCopiedOffsets()).containsExactly(0, 1);
   }
@@ -73,10 +75,14 @@ class SinkWriterTest {
   private void copyRecords(Predicate<String> skipPolicy) throws Exception {
     producer.initTransactions();
     var group = new SinkGroup(new MockConsumer<>("none"), "out");
-    new SinkWriter(producer, null, new SinkProgress("cluster", "out", "copies"), group, 1, skipPolicy)
+    new SinkWriter(
+            producer, null, new SinkProgress("cluster", "out", "copies"), group, 1, skipPolicy)
         .copyRecords(
             IntStream.range(0, 5)
-                .mapToObj(offset -> new ConsumerRecord<>("out", 0, offset, new byte[0], new byte[] {(byte) offset}))
+                .mapToObj(
+                    offset ->
+                        new ConsumerRecord<>(
+                            "out", 0, offset, new byte[0], new byte[] {(byte) offset}))
                 .toList());
   }
 
