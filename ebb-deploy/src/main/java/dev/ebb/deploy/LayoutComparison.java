@@ -270,6 +270,9 @@ public final class LayoutComparison {
   }
 
   private void checkRecordClass(String subject, SchemaHistory before, SchemaHistory after) {
+    if (before.revisions().isEmpty()) {
+      return;
+    }
     new SchemaConversion(before.getLatest(), after.getLatest())
         .findClassReplacement()
         .ifPresent(change -> addChange(Severity.INCOMPATIBLE, subject + ": " + change));

@@ -6,6 +6,7 @@ import dev.ebb.cluster.metadata.Deployment;
 import dev.ebb.cluster.metadata.Layout;
 import dev.ebb.cluster.metadata.ShardCounts;
 import dev.ebb.deploy.compat.FormUpgrade;
+import dev.ebb.deploy.compat.FormatComparison;
 import dev.ebb.runtime.graph.ClassLoaderScope;
 import dev.ebb.runtime.graph.CodecValidator;
 import dev.ebb.runtime.graph.RecordingParameters;

@@ -1,7 +1,9 @@
 package dev.ebb.deploy;
 
+import dev.ebb.api.compat.LegacyForm;
 import dev.ebb.cluster.metadata.Deployment;
 import dev.ebb.cluster.metadata.Layout;
+import dev.ebb.deploy.compat.FormatComparison;
 import dev.ebb.runtime.graph.ClassLoaderScope;
 import dev.ebb.runtime.graph.LayoutBuilder;
 import dev.ebb.runtime.graph.RecordingParameters;
@@ -69,9 +71,9 @@ record Predecessor(
    * A value keeps the legacy form until it is written again, so all later versions must read it.
    */
   private static FormatComparison describeFormats(Topology topology) {
-    return topology
-        .layout()
-        .callInForm(/* writerVersion= */ 1, () -> new FormatComparison(topology));
+    return topology.layout().hasLegacyHistory()
+        ? LegacyForm.call(() -> new FormatComparison(topology))
+        : FormatComparison.EMPTY;
   }
 
   private static Predecessor inspectJar(

@@ -36,13 +36,16 @@ final class JacksonHints implements ClassHints {
     this.mapper = mapper;
   }
 
-  /** A field is known by its JSON name and its Java name, so either may change. */
+  /** A field is known by its JSON name. A naming strategy may change, as it renames all fields. */
   @Override
   public FieldHint describeField(Class<?> owner, Field field) {
     Optional<BeanPropertyDefinition> property =
         field.isEnumConstant() ? Optional.empty() : findProperty(owner, field);
     String name = property.map(BeanPropertyDefinition::getName).orElse(field.getName());
-    var aliases = new TreeSet<>(List.of(field.getName()));
+    var aliases = new TreeSet<String>();
+    if (property.filter(BeanPropertyDefinition::isExplicitlyNamed).isEmpty()) {
+      aliases.add(field.getName());
+    }
     JsonProperty renaming = field.getAnnotation(JsonProperty.class);
     if (renaming != null) {
       aliases.add(renaming.value());

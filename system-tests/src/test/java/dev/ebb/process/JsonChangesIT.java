@@ -76,8 +76,8 @@ class JsonChangesIT {
           STAGE_KEY | record T(N n) {} record N(int a) {} | record T(N n) {} record N(String a) {} | INCOMPATIBLE | field n.a | INCOMPATIBLE | field N.a
           STAGE_KEY | record T(N n) {} record N(int a) {} | record T(N n) {} record N(@JsonProperty("a") int b) {} | COMPATIBLE | | COMPATIBLE |
           STAGE_KEY | record T(E e) {} enum E {A} | record T(E e) {} enum E {B, A} | COMPATIBLE | | INCOMPATIBLE | E is reordered
-          MAP_KEY | record T(int a) {} | record T(@JsonProperty("b") int a) {} | INCOMPATIBLE | the key of map state 'map' | COMPATIBLE |
-          STATE | record T(int a) {} | record T(@JsonProperty("b") int a) {} | LOSSY | field a is replaced by b | COMPATIBLE |
+          MAP_KEY | record T(int a) {} | record T(@JsonProperty("b") int a) {} | INCOMPATIBLE | the key of map state 'map' | INCOMPATIBLE | the key of map state 'map'
+          STATE | record T(int a) {} | record T(@JsonProperty("b") int a) {} | LOSSY | field a is replaced by b | LOSSY | field T.a is replaced by b
           STATE | static class T { public int a; } | static class T { public int b; } | LOSSY | field a is replaced by b | LOSSY | field T.a is replaced by b
           STATE_PART | record T(List<N> n) {} record N(int a) {} | record T(List<N> n) {} record N(int b) {} | LOSSY | field n.a is replaced | LOSSY | field N.a is replaced
           HANDOFF | record T(N n) {} record N(int a) {} | record T(N n) {} record N(int b) {} | LOSSY | the handoff from stage 'parse' | LOSSY | the handoff from stage 'parse'

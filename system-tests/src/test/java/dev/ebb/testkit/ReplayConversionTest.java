@@ -122,18 +122,6 @@ class ReplayConversionTest {
         Json.createFormat(Replaced.Account.class));
   }
 
-  @Test
-  void keepsFieldWithAnotherJsonNameUnlessItWasStoredAsJson() {
-    Codec<Payment> written = Json.createFormat(Payment.class);
-    Codec<?> renamed = Json.createFormat(RenamedInJson.Payment.class);
-
-    assertRejected(Revision.V3, PAYMENT, written, renamed);
-    assertThat(
-            replayRecord(Revision.LATEST, failRecord(Revision.LATEST, PAYMENT, written), renamed)
-                .outputs)
-        .containsExactly("Payment[amount=1000]");
-  }
-
   @ParameterizedTest
   @EnumSource(names = {"V3", "V4"})
   void rejectsFieldWithAnotherNameAndType(Revision revision) {
@@ -148,8 +136,9 @@ class ReplayConversionTest {
 
   @ParameterizedTest
   @EnumSource(names = {"V3", "V4"})
-  void rejectsOtherClassAndNestedRename(Revision revision) {
+  void rejectsOtherJsonNameClassAndNestedName(Revision revision) {
     Codec<Payment> written = Json.createFormat(Payment.class);
+    assertRejected(revision, PAYMENT, written, Json.createFormat(RenamedInJson.Payment.class));
     assertRejected(revision, PAYMENT, written, Json.createFormat(TaxedPayment.class));
     assertRejected(
         revision,

@@ -77,11 +77,12 @@ class TypeChangesIT {
       """
       static <T extends Record> Codec<T> createCodec(String variant, Class<T> type) {
         if (variant.contains("json")) return dev.ebb.json.Json.createFormat(type);
-        Codec<T> derived = Codecs.ofRecord(type);
-        return !variant.contains("custom") ? derived : new Codec<T>() {
+        boolean isOpaque = variant.contains("opaque");
+        Codec<T> derived = isOpaque ? dev.ebb.json.Json.createFormat(type) : Codecs.ofRecord(type);
+        return variant.contains("derived") ? derived : new Codec<T>() {
           public void encode(T value, Encoder encoder) { derived.encode(value, encoder); }
           public T decode(Decoder decoder) { return derived.decode(decoder); }
-          public Schema getSchema() { return derived.getSchema(); }
+          public Schema getSchema() { return isOpaque ? new Schema.Opaque() : derived.getSchema(); }
         };
       }
       """;
@@ -239,6 +240,15 @@ class TypeChangesIT {
 
       assertThat(task.sendText(0, "get")).isEqualTo("a=1, b=0");
     }
+  }
+
+  @Test
+  void convertsJsonClassWithinCustomCodec() throws IOException {
+    buildJars(
+        new Version("record Item(int a, int b) {}", "1, 2"),
+        new Version("record Item(int c, int b, int a) {}", "3, 2, 1"));
+
+    assertThat(runVersions("opaque value nested")).isEqualTo("ok: c=0, b=2, a=1: ok: a=1, b=2");
   }
 
   private String runVersions(String variant) throws IOException {

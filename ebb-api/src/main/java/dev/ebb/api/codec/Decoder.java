@@ -54,6 +54,13 @@ public final class Decoder {
     return array[advance(1)];
   }
 
+  /** Consumes the next byte if it is {@code expected}. */
+  boolean trySkipByte(byte expected) {
+    boolean isExpected = position < limit && array[position] == expected;
+    position += isExpected ? 1 : 0;
+    return isExpected;
+  }
+
   public int readInt() {
     return (int) Encoder.INT.get(array, advance(Integer.BYTES));
   }

@@ -78,7 +78,12 @@ final class FieldCodecResolver {
   }
 
   Codec<Object> resolveNullableCodec(Class<?> type) {
-    return createRootCodec(resolveNullableUse(ResolvedType.of(type), type.getSimpleName()));
+    String path = type.getSimpleName();
+    Codec<Object> codec = createRootCodec(resolveNullableUse(ResolvedType.of(type), path));
+    // An untyped value cannot use custom codecs.
+    return customCodecs.isEmpty()
+        ? new SelfDescribingCodec(codec, resolveCodec(Object.class, path))
+        : codec;
   }
 
   private static Codec<Object> createRootCodec(Use root) {

@@ -2,8 +2,8 @@ package dev.ebb.json.compat;
 
 import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonFormat;
-import dev.ebb.api.codec.DocumentOutline;
-import dev.ebb.api.codec.DocumentOutline.Part;
+import dev.ebb.api.compat.DocumentOutline;
+import dev.ebb.api.compat.DocumentOutline.Part;
 import dev.ebb.json.jackson.Binding;
 import java.lang.invoke.MethodType;
 import java.util.ArrayList;

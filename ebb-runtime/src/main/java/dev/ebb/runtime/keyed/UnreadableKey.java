@@ -3,9 +3,9 @@ package dev.ebb.runtime.keyed;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Decoder;
-import dev.ebb.api.codec.DocumentOutline;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.api.codec.Schema;
+import dev.ebb.api.compat.DocumentOutline;
 import dev.ebb.runtime.schema.SchemaConversion;
 import dev.ebb.runtime.schema.Schemas;
 import dev.ebb.runtime.schema.StateSchemas;
@@ -79,6 +79,7 @@ public record UnreadableKey(Bytes encoding, RuntimeException failure) {
   /** An outline shows neither the variants of an unknown form, nor those of a map's keys. */
   private static boolean hasVariants(Schema schema) {
     return schema instanceof Schema.UnionOf
+        || schema instanceof Schema.Dynamic
         || (schema instanceof Schema.Document(DocumentOutline outline)
             && outline.getParts().stream()
                 .map(DocumentOutline.Part::type)

@@ -5,6 +5,7 @@ import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Schema;
+import dev.ebb.api.codec.SelfDescribingCodec;
 import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.runtime.keyed.BatchKeys;
 import dev.ebb.runtime.operator.CombineGroups.Group;
@@ -37,7 +38,7 @@ final class CombineOperator extends Operator {
   CombineOperator(ChainContext chain, Stage stage, Stage.Combine combine) {
     super(chain, stage);
     this.combine = combine;
-    codec = stage.inputs().getFirst().codec();
+    codec = SelfDescribingCodec.enableWithin(stage.inputs().getFirst().codec());
     schema = codec.getSchema();
     // A schema shows neither nested JSON fields nor the form, so each version must encode such
     // records again.

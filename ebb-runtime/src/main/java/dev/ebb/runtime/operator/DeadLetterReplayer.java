@@ -5,13 +5,14 @@ import dev.ebb.api.Message;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Schema;
+import dev.ebb.api.compat.LegacyForm;
 import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.runtime.graph.Edge;
 import dev.ebb.runtime.keyed.BatchKeys;
 import dev.ebb.runtime.schema.HistoryDecoder;
-import dev.ebb.runtime.schema.OutlineComparison;
-import dev.ebb.runtime.schema.OutlineComparison.Role;
 import dev.ebb.runtime.schema.SchemaConversion;
+import dev.ebb.runtime.schema.compat.OutlineComparison;
+import dev.ebb.runtime.schema.compat.OutlineComparison.Role;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -180,7 +181,9 @@ final class DeadLetterReplayer {
     var conversion = new SchemaConversion(written, expected);
     var replacements = new ArrayList<>(conversion.getProbableRecordRenames());
     conversion.findClassReplacement().ifPresent(replacements::add);
-    replacements.addAll(OutlineComparison.compare(written, expected, role).getReplacements());
+    if (LegacyForm.isActive()) {
+      replacements.addAll(OutlineComparison.compare(written, expected, role).getReplacements());
+    }
     if (!replacements.isEmpty()) {
       throw new IllegalStateException(
           replacements.getFirst()

@@ -3,8 +3,8 @@ package dev.ebb.runtime.operator;
 import dev.ebb.api.Message;
 import dev.ebb.api.Stage;
 import dev.ebb.api.codec.Bytes;
-import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Schema;
+import dev.ebb.api.codec.SelfDescribingCodec;
 import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.runtime.graph.Edge;
 import dev.ebb.runtime.keyed.UnreadableKey;
@@ -59,11 +59,10 @@ final class DeadLetters {
       writeDeadLetter(stage.name(), new Message(messageKey, className), cause, () -> null);
       return;
     }
-    Codec<Object> codec = edge.input().codec();
     Message original =
         record instanceof Message message
             ? message
-            : UserCode.tryCall(() -> new Message(messageKey, Bytes.wrap(codec.toByteArray(record))))
+            : UserCode.tryCall(() -> new Message(messageKey, encodeRecord(edge, record)))
                 .orElse(null);
     if (original == null) {
       writeDeadLetter(
@@ -76,10 +75,12 @@ final class DeadLetters {
   /** Returns a record of {@code edge} in the form that {@link DeadLetterReplayer} reads. */
   Message createReplayableMessage(Edge edge, @Nullable Object key, Object record) {
     Message original =
-        record instanceof Message message
-            ? message
-            : new Message(null, Bytes.wrap(edge.input().codec().toByteArray(record)));
+        record instanceof Message message ? message : new Message(null, encodeRecord(edge, record));
     return createHeader(edge, key, record).appendTo(original);
+  }
+
+  private static Bytes encodeRecord(Edge edge, Object record) {
+    return Bytes.wrap(SelfDescribingCodec.enableWithin(edge.input().codec()).toByteArray(record));
   }
 
   /** Writes {@code original}, which is no record that {@code stage} could take again. */

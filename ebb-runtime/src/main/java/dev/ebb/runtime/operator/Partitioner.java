@@ -3,6 +3,7 @@ package dev.ebb.runtime.operator;
 import dev.ebb.api.KeyType;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Encoder;
+import dev.ebb.api.codec.SelfDescribingCodec;
 import dev.ebb.api.codec.SinkEncoding;
 import dev.ebb.api.codec.UnorderedContainer;
 import dev.ebb.api.compat.ReplayRules;
@@ -40,7 +41,7 @@ final class Partitioner implements CallSite {
     this.checksum = checksum;
     keySelector = edge.input().keySelector();
     keyType = edge.getKeyType();
-    codec = edge.input().codec();
+    codec = SelfDescribingCodec.enableWithin(edge.input().codec());
     mayUseFormat =
         KeyCodecs.mayUseFormat(codec)
             || (keyType != null && keySelector == null && KeyCodecs.mayUseFormat(keyType.codec()));

@@ -9,6 +9,7 @@ import dev.ebb.api.codec.Encoder;
 import dev.ebb.api.codec.Schema;
 import dev.ebb.api.compat.LegacyForm;
 import dev.ebb.cluster.io.VersionedCodec;
+import dev.ebb.runtime.schema.compat.StoredOutline;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

@@ -7,6 +7,7 @@ import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
+import dev.ebb.api.codec.SelfDescribingCodec;
 import dev.ebb.cluster.io.VersionedCodec;
 import dev.ebb.runtime.graph.StageGraph;
 import dev.ebb.runtime.graph.StageHistories;
@@ -82,7 +83,8 @@ final class TableReplica extends AbstractMap<Object, Object> {
     keyCodec =
         StateUpgrade.wrapIndexCodec(
             state, chain.topology.layout(), declaredKeyCodec, this::containsEncoding);
-    updateCodec = Objects.requireNonNull(source.findTable()).updateCodec();
+    updateCodec =
+        SelfDescribingCodec.enableWithin(Objects.requireNonNull(source.findTable()).updateCodec());
     updates =
         isOwnChain
             ? HistoryDecoder.forHistory(

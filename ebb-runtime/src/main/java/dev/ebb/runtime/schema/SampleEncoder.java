@@ -2,7 +2,6 @@ package dev.ebb.runtime.schema;
 
 import dev.ebb.api.codec.BuiltInType;
 import dev.ebb.api.codec.Bytes;
-import dev.ebb.api.codec.DocumentOutline;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.api.codec.Schema;
 import dev.ebb.api.codec.Schema.Annotated;
@@ -19,6 +18,9 @@ import dev.ebb.api.codec.Schema.RecordOf;
 import dev.ebb.api.codec.Schema.Reference;
 import dev.ebb.api.codec.Schema.Scalar;
 import dev.ebb.api.codec.Schema.UnionOf;
+import dev.ebb.api.compat.DocumentOutline;
+import dev.ebb.api.compat.LegacyForm;
+import dev.ebb.runtime.schema.compat.JsonProbes;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -97,8 +99,9 @@ public final class SampleEncoder {
         output.writeByte(isPresent ? 1 : 0);
         yield !isPresent || tryWriteValue(root.resolvePart(reference), fieldName);
       }
-      case Document(DocumentOutline outline) when probeValues != null -> {
-        output.writeBytes(Bytes.encodeUtf8(probeValues.createJson(outline, random)));
+      case Document(DocumentOutline outline) when LegacyForm.isActive() && probeValues != null -> {
+        output.writeBytes(
+            Bytes.encodeUtf8(new JsonProbes(probeValues).createJson(outline, random)));
         yield true;
       }
       case NullableOf _, ListOf _, MapOf _ when probeValues != null && random.nextInt(4) == 0 -> {

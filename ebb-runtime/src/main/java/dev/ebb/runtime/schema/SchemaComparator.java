@@ -17,6 +17,7 @@ import dev.ebb.api.codec.Schema.Scalar;
 import dev.ebb.api.codec.Schema.UnionOf;
 import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.runtime.schema.Change.Severity;
+import dev.ebb.runtime.schema.compat.DocumentReset;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;

@@ -59,7 +59,7 @@ public final class Schemas {
         .findFirst();
   }
 
-  static Optional<Schema> findField(RecordOf record, String name) {
+  public static Optional<Schema> findField(RecordOf record, String name) {
     return record.fields().stream()
         .filter(field -> field.name().equals(name))
         .map(Member::schema)

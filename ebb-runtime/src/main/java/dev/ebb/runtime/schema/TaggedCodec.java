@@ -4,6 +4,8 @@ import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.api.codec.RowLayout;
+import dev.ebb.api.codec.Schema;
+import dev.ebb.api.codec.SelfDescribingCodec;
 import dev.ebb.cluster.metadata.SchemaHistory;
 import org.jspecify.annotations.Nullable;
 
@@ -31,10 +33,14 @@ record TaggedCodec<V>(
   /** Returns a codec that writes the latest schema of {@code history}, and reads all of them. */
   static <V> Codec<V> create(
       SchemaHistory history, Codec<V> codec, boolean writesRows, HistoryDecoder<V> earlierValues) {
-    int prefixBytes = writesRows ? RowLayout.computePrefixWidth(codec.getSchema()) : 0;
+    // Only a complete schema can read a row that a later version has no row codec for.
+    boolean isDescribed =
+        codec.getSchema().streamParts().noneMatch(Schema.Opaque.class::isInstance);
+    int prefixBytes =
+        writesRows && isDescribed ? RowLayout.computePrefixWidth(codec.getSchema()) : 0;
     return new TaggedCodec<>(
         history.revisions().getLast().firstVersion(),
-        codec,
+        SelfDescribingCodec.enableWithin(codec),
         prefixBytes > 0 && prefixBytes <= MAX_PREFIX_BYTES
             ? RowLayout.findRowCodec(codec).orElse(null)
             : null,

@@ -13,11 +13,11 @@ import java.util.stream.Stream;
  * Matches the variants of two unions. Subtypes may share a simple name, so a variant is identified
  * by the shortest suffix of its qualified name that is unique in both.
  */
-final class VariantMatcher {
+public final class VariantMatcher {
   private VariantMatcher() {}
 
   /** Returns the index in {@code expected} of each variant of {@code written}, or -1. */
-  static int[] matchVariants(UnionOf written, UnionOf expected) {
+  public static int[] matchVariants(UnionOf written, UnionOf expected) {
     List<List<String>> writtenNames = listQualifiedNames(written);
     List<List<String>> expectedNames = listQualifiedNames(expected);
     return writtenNames.stream()

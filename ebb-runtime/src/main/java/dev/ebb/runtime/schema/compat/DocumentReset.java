@@ -1,4 +1,4 @@
-package dev.ebb.runtime.schema;
+package dev.ebb.runtime.schema.compat;
 
 import dev.ebb.api.codec.DecodingException;
 import dev.ebb.api.codec.Schema.Document;
@@ -21,18 +21,18 @@ import org.jspecify.annotations.Nullable;
  * Sets fields of the {@link Document}s within a value to 0, false or null. It works on the decoded
  * records, since only a document's format understands its bytes.
  */
-final class DocumentReset {
+public final class DocumentReset {
   /** By the names of all fields of the document. */
   private final Map<Set<String>, Set<String>> resetNamesByDocument = new HashMap<>();
 
-  void addField(Document document, String name) {
+  public void addField(Document document, String name) {
     resetNamesByDocument
         .computeIfAbsent(document.fieldTypes().keySet(), _ -> new HashSet<>())
         .add(name);
   }
 
   @SuppressWarnings("unchecked") // A copy has the type that the codecs declare.
-  <T extends @Nullable Object> T resetFields(T value) {
+  public <T extends @Nullable Object> T resetFields(T value) {
     return resetNamesByDocument.isEmpty() || value == null ? value : (T) copyValue(value);
   }
 

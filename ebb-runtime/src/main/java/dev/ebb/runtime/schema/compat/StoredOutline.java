@@ -1,7 +1,5 @@
-package dev.ebb.runtime.operator;
+package dev.ebb.runtime.schema.compat;
 
-import dev.ebb.api.codec.DocumentOutline;
-import dev.ebb.api.codec.DocumentOutline.Part;
 import dev.ebb.api.codec.Schema;
 import dev.ebb.api.codec.Schema.Document;
 import dev.ebb.api.codec.Schema.ListOf;
@@ -10,6 +8,8 @@ import dev.ebb.api.codec.Schema.Member;
 import dev.ebb.api.codec.Schema.NullableOf;
 import dev.ebb.api.codec.Schema.RecordOf;
 import dev.ebb.api.codec.Schema.UnionOf;
+import dev.ebb.api.compat.DocumentOutline;
+import dev.ebb.api.compat.DocumentOutline.Part;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -21,7 +21,7 @@ import java.util.function.UnaryOperator;
  *
  * @param parts empty if the document has no outline
  */
-record StoredOutline(String className, List<Part> parts) {
+public record StoredOutline(String className, List<Part> parts) {
   /** A larger outline keeps only its top level, which bounds the size of a header. */
   private static final int MAX_PART_COUNT = 1000;
 
@@ -31,7 +31,7 @@ record StoredOutline(String className, List<Part> parts) {
           .thenComparing(part -> String.join("\0", part.path()));
 
   /** Returns one element for each document in {@code schema}. */
-  static List<StoredOutline> listOutlines(Schema schema) {
+  public static List<StoredOutline> listOutlines(Schema schema) {
     var outlines = new ArrayList<StoredOutline>();
     mapDocuments(
         schema,
@@ -43,7 +43,7 @@ record StoredOutline(String className, List<Part> parts) {
   }
 
   /** The inverse of {@link #listOutlines}. */
-  static Schema attachOutlines(Schema schema, List<StoredOutline> outlines) {
+  public static Schema attachOutlines(Schema schema, List<StoredOutline> outlines) {
     Iterator<StoredOutline> remaining = outlines.iterator();
     return mapDocuments(
         schema, document -> remaining.hasNext() ? remaining.next().attachTo(document) : document);

@@ -1,8 +1,6 @@
-package dev.ebb.runtime.schema;
+package dev.ebb.runtime.schema.compat;
 
 import dev.ebb.api.Format;
-import dev.ebb.api.codec.DocumentOutline;
-import dev.ebb.api.codec.DocumentOutline.Part;
 import dev.ebb.api.codec.Schema;
 import dev.ebb.api.codec.Schema.Document;
 import dev.ebb.api.codec.Schema.ListOf;
@@ -10,8 +8,14 @@ import dev.ebb.api.codec.Schema.MapOf;
 import dev.ebb.api.codec.Schema.NullableOf;
 import dev.ebb.api.codec.Schema.RecordOf;
 import dev.ebb.api.codec.Schema.UnionOf;
+import dev.ebb.api.compat.DocumentOutline;
+import dev.ebb.api.compat.DocumentOutline.Part;
 import dev.ebb.api.compat.ReplayRules;
+import dev.ebb.runtime.schema.Change;
 import dev.ebb.runtime.schema.Change.Severity;
+import dev.ebb.runtime.schema.ClassCatalog;
+import dev.ebb.runtime.schema.Schemas;
+import dev.ebb.runtime.schema.VariantMatcher;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;

@@ -1,4 +1,4 @@
-package dev.ebb.deploy;
+package dev.ebb.deploy.compat;
 
 import dev.ebb.api.KeyType;
 import dev.ebb.api.Stage;
@@ -16,9 +16,9 @@ import dev.ebb.runtime.graph.Topology;
 import dev.ebb.runtime.schema.Change;
 import dev.ebb.runtime.schema.Change.Severity;
 import dev.ebb.runtime.schema.ClassCatalog.Succession;
-import dev.ebb.runtime.schema.OutlineComparison;
-import dev.ebb.runtime.schema.OutlineComparison.Role;
 import dev.ebb.runtime.schema.Schemas;
+import dev.ebb.runtime.schema.compat.OutlineComparison;
+import dev.ebb.runtime.schema.compat.OutlineComparison.Role;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -30,14 +30,14 @@ import java.util.Map;
  * Compares what the formats of two versions know about their keys and values beyond the {@link
  * dev.ebb.cluster.metadata.Layout}, such as the names and the order of nested JSON fields.
  */
-final class FormatComparison {
+public final class FormatComparison {
   /**
    * What differs between two versions.
    *
    * @param successions the classes that replace others in a state
    */
-  record Result(List<Change> changes, List<Succession> successions) {
-    static final Result EMPTY = new Result(List.of(), List.of());
+  public record Result(List<Change> changes, List<Succession> successions) {
+    public static final Result EMPTY = new Result(List.of(), List.of());
   }
 
   /**
@@ -60,9 +60,13 @@ final class FormatComparison {
     }
   }
 
+  public static final FormatComparison EMPTY = new FormatComparison();
+
   private final Map<Use, Candidates> candidatesByUse = new LinkedHashMap<>();
 
-  FormatComparison(Topology topology) {
+  private FormatComparison() {}
+
+  public FormatComparison(Topology topology) {
     StageGraph graph = topology.graph();
     var stageStates = new StageStates(graph);
     for (Stage stage : graph.getStages()) {
@@ -77,13 +81,13 @@ final class FormatComparison {
   }
 
   /** Returns whether no key, state or handoff has an outline. */
-  boolean isEmpty() {
+  public boolean isEmpty() {
     return candidatesByUse.values().stream()
         .flatMap(candidates -> candidates.schemas.stream())
         .noneMatch(OutlineComparison::hasOutline);
   }
 
-  Result compareWith(FormatComparison previous) {
+  public Result compareWith(FormatComparison previous) {
     var changes = new LinkedHashSet<Change>();
     var successions = new ArrayList<Succession>();
     candidatesByUse.forEach(

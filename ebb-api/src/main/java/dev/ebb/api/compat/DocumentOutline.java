@@ -1,4 +1,4 @@
-package dev.ebb.api.codec;
+package dev.ebb.api.compat;
 
 import java.util.AbstractMap;
 import java.util.List;
