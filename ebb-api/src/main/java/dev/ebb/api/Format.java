@@ -159,6 +159,24 @@ public final class Format<T> implements ForwardingCodec<T> {
     return legacyCodec != null && LegacyForm.isActive() ? legacyCodec.get() : codec;
   }
 
+  /** Also reads the {@link LegacyForm}, in which a pipeline may have written its blobs. */
+  @Override
+  public T fromByteArray(byte[] bytes) {
+    try {
+      return getTarget().fromByteArray(bytes);
+    } catch (DecodingException e) {
+      if (legacyCodec == null) {
+        throw e;
+      }
+      try {
+        Codec<T> legacy = legacyCodec.get();
+        return LegacyForm.call(() -> legacy.fromByteArray(bytes));
+      } catch (DecodingException _) {
+        throw e;
+      }
+    }
+  }
+
   private Format<T> withScalarSchema(Schema.Scalar scalar) {
     var legacySchema = new Schema.Document(Map.of());
     return withCodec(

@@ -15,6 +15,7 @@ import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
+import dev.ebb.api.compat.LegacyForm;
 import dev.ebb.api.state.ValueState;
 import dev.ebb.json.Json;
 import dev.ebb.runtime.schema.SchemaConversion;
@@ -117,6 +118,15 @@ class JsonCodecTest {
         .hasMessageContainingAll("the key of stage 'process'", "Codecs.declareCanonical");
     assertThat(countTexts(List::of, Codecs.ofList(Codecs.declareCanonical(format)), "a", "a"))
         .containsExactly("1", "2");
+  }
+
+  @Test
+  void readsBlobThatAnEarlierReleaseWrote() {
+    record Note(String text) {}
+    Format<Note> format = Json.createFormat(Note.class);
+
+    assertThat(format.fromByteArray(LegacyForm.call(() -> format.toByteArray(new Note("a")))))
+        .isEqualTo(new Note("a"));
   }
 
   @Test
