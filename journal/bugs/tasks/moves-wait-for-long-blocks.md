@@ -10,6 +10,9 @@ whole batch, with seconds of CPU time, and the long blocks of all tasks alternat
 **Test.** `BusySourceMigrationTest.finishesTheBlocksOfLeavingTasksFirst`: seven moves in 50 s, and one without the fix. On real processes the gain is small:
 after 30 s, the worker had given up six and five tasks in two runs, and four in each of two before. It must still finish every block that it has begun.
 
+That test first had one seed, and demanded six moves. It failed after unrelated changes of timing. Over 100 other seeds, `7cd95514` made 4 to 8 moves, with a mean of 5.96, and
+so failed 45 of them. The changed code had a mean of 6.28. Without the fix, 27 of 30 seeds made no move, but two made six. The test now bounds the minimum and the mean of 20 seeds.
+
 **Failed attempt.** Preferring the block that has come furthest ends the first block of every migration before any second one.
 
 **Cost.** Meanwhile, the worker's other tasks share half of its time. A move still waits for about twice the CPU time of each block ahead of it, and some were pending for over 30 s.

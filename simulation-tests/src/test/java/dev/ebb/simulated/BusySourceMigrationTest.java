@@ -20,12 +20,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class BusySourceMigrationTest {
   private static final int SHARD_COUNT = 12;
 
-  private final Simulation simulation = new Simulation(1);
-  private final SimulatedCluster cluster =
-      new SimulatedCluster(
-          simulation,
-          new ClusterConfig(3, false, 3, SHARD_COUNT, true, 1 << 20, 1, 1, 1),
-          createPipeline());
+  private Simulation simulation;
+  private SimulatedCluster cluster;
   private Duration recordCost = Duration.ZERO;
 
   /** Only this worker is slow, since the simulation cannot block several at a time. */
@@ -33,10 +29,21 @@ class BusySourceMigrationTest {
 
   private long batchCount;
 
-  /** Each block takes 3 s of CPU time, and so 36 s in turns with all others. */
+  /** The count depends on the blocks that the source has begun, and so on the seed. */
   @Test
   void finishesTheBlocksOfLeavingTasksFirst() {
-    scaleToOneWorker();
+    var migrationCounts =
+        LongStream.rangeClosed(1, 20)
+            .map(this::countMigrationsOffOverloadedWorker)
+            .summaryStatistics();
+
+    assertThat(migrationCounts.getMin()).isGreaterThanOrEqualTo(SHARD_COUNT / 3);
+    assertThat(Math.round(migrationCounts.getAverage())).isGreaterThanOrEqualTo(SHARD_COUNT / 2);
+  }
+
+  /** Each block takes 3 s of CPU time, and so 36 s in turns with all others. */
+  private long countMigrationsOffOverloadedWorker(long seed) {
+    startOneWorker(seed);
     recordCost = Duration.ofMillis(1);
     sendPeriodically(Duration.ofSeconds(1), 3_000);
     simulation.runFor(Duration.ofSeconds(5));
@@ -44,12 +51,12 @@ class BusySourceMigrationTest {
     cluster.scale(3);
     simulation.runFor(Duration.ofSeconds(50));
 
-    assertThat(countMigrations()).isGreaterThanOrEqualTo(SHARD_COUNT / 2);
+    return countMigrations();
   }
 
   @Test
   void endsTheWarmUpOfTheTargetOnceTheSourceNearsSaturation() {
-    scaleToOneWorker();
+    startOneWorker(1);
     for (SimulatedNode node : cluster.listNodes(node -> node.isWorker() && !isAllocated(node))) {
       node.stop(Machine::crash);
       node.setWarmUpRunner((_, _, _, _, _) -> () -> {});
@@ -76,7 +83,7 @@ class BusySourceMigrationTest {
       value = "each step of a handover waits for a call of another task",
       withExceptions = AssertionError.class)
   void pausesForUnderOneSecondBesideSlowCalls() {
-    scaleToOneWorker();
+    startOneWorker(1);
     recordCost = Duration.ofMillis(700);
     sendPeriodically(Duration.ofSeconds(1), 1);
     simulation.runFor(Duration.ofSeconds(5));
@@ -104,7 +111,15 @@ class BusySourceMigrationTest {
     return pipeline;
   }
 
-  private void scaleToOneWorker() {
+  private void startOneWorker(long seed) {
+    recordCost = Duration.ZERO;
+    batchCount = 0;
+    simulation = new Simulation(seed);
+    cluster =
+        new SimulatedCluster(
+            simulation,
+            new ClusterConfig(3, false, 3, SHARD_COUNT, true, 1 << 20, 1, 1, 1),
+            createPipeline());
     cluster.scale(1);
     cluster.waitForStatus("1 worker remains", status -> status.workers() == 1);
     sourceHost = cluster.listNodes(this::isAllocated).getFirst().getMachine().getHost();
