@@ -15,9 +15,9 @@ url=--url=http://127.0.0.1:$((port + 1))
 work_directory=$(mktemp --directory)
 cd "$work_directory"
 
-# Compiles the class $1, and runs its pipeline $2.
+# Compiles the class $1, and runs its pipeline $2 with the further options.
 start_cluster() {
-  pipeline=(--pipeline="$2" --jar="$2.jar")
+  pipeline=(--pipeline="$2" --jar="$2.jar" "${@:3}")
   "$ebb" --version # This builds ebb.jar.
   "$java_home/bin/javac" -proc:none -d classes "$source_directory/$1.java" \
     -classpath "$ebb_home/ebb-cli/target/ebb.jar"
@@ -52,6 +52,14 @@ write_archive() {
   rm data-0/store
   mv store data-0/store
   tar --create --gzip --file "$archive" --exclude=data-0/logs --owner=0 --group=0 --numeric-owner data-0 "$@"
+}
+
+# Sends the rounds from $2 to $3 of 20 keys to the topic $1.
+send_rounds() {
+  local round
+  for round in $(seq "$2" "$3"); do
+    seq --format "{\"key\": %g, \"round\": $round}" 0 19
+  done | "$ebb" produce "$1" --key=key "$url"
 }
 
 # Waits until the topic $1 has $2 records.

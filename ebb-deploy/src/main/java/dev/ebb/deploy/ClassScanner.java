@@ -36,7 +36,7 @@ import java.util.zip.ZipInputStream;
  * Describes the classes of a jar, without loading them. It omits none, since reflection can put any
  * of them into a state.
  */
-final class ClassScanner {
+public final class ClassScanner {
   private static final Pattern TYPE_IN_SIGNATURE = Pattern.compile("L([^;<]+)");
   private static final Pattern ACCESSOR_NAME = Pattern.compile("^(?:get|is|set)(\\p{Lu})(.*)");
   private static final String API_PACKAGE = "dev/ebb/api/";
@@ -52,16 +52,22 @@ final class ClassScanner {
    */
   static Map<String, Shape> scanJar(byte[] jar) throws IOException {
     var scanner = new ClassScanner();
+    readClasses(jar)
+        .forEach(type -> scanner.classesByName.put(getClassName(type.thisClass()), type));
+    scanner.classesByName.forEach(scanner::addClass);
+    return scanner.shapes;
+  }
+
+  public static List<ClassModel> readClasses(byte[] jar) throws IOException {
+    var classes = new ArrayList<ClassModel>();
     try (var input = new ZipInputStream(new ByteArrayInputStream(jar))) {
       for (ZipEntry entry = input.getNextEntry(); entry != null; entry = input.getNextEntry()) {
         if (entry.getName().endsWith(".class") && !entry.getName().startsWith("META-INF/")) {
-          ClassModel type = ClassFile.of().parse(input.readAllBytes());
-          scanner.classesByName.put(getClassName(type.thisClass()), type);
+          classes.add(ClassFile.of().parse(input.readAllBytes()));
         }
       }
     }
-    scanner.classesByName.forEach(scanner::addClass);
-    return scanner.shapes;
+    return classes;
   }
 
   private void addClass(String className, ClassModel type) {

@@ -135,7 +135,7 @@ public record PipelineSource(
               base.version(),
               () ->
                   Topology.createSuccessor(pipeline.getStages(), isChainingEnabled, base, counts));
-      upgrade = FormUpgrade.describe(base, topology);
+      upgrade = FormUpgrade.describe(base, topology, Files.readAllBytes(jar));
       formats = predecessor.formatCheck().apply(topology);
       selectorChanges = predecessor.selectorCheck().apply(topology);
     }

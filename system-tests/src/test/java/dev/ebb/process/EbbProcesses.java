@@ -32,6 +32,8 @@ import tools.jackson.databind.json.JsonMapper;
 /** Runs {@code bin/ebb} in a directory: one local cluster at a time, and commands. */
 public final class EbbProcesses {
   static final Duration TIMEOUT = Duration.ofMinutes(3);
+  static final Path STORED_DATA =
+      Path.of(System.getProperty("ebb.home"), "system-tests/stored-data");
   private static final Path LAUNCHER = Path.of(System.getProperty("ebb.home"), "bin", "ebb");
 
   private final Path directory;
@@ -72,6 +74,42 @@ public final class EbbProcesses {
   public void stopProcesses() {
     processes.forEach(Process::destroy);
     processes.forEach(process -> process.onExit().join());
+  }
+
+  /** Sends SIGKILL to all processes, and to the nodes that they have started. */
+  void killProcesses() {
+    List<ProcessHandle> handles =
+        processes.stream()
+            .flatMap(process -> Stream.concat(Stream.of(process.toHandle()), process.descendants()))
+            .toList();
+    handles.forEach(ProcessHandle::destroyForcibly);
+    stopProcesses();
+  }
+
+  /** Extracts an archive of {@code system-tests/stored-data} into the directory. */
+  void extractArchive(Path archive) throws Exception {
+    var tar =
+        new ProcessBuilder(
+            "tar",
+            "--extract",
+            "--file=" + STORED_DATA.resolve(archive),
+            "--directory=" + directory);
+    assertThat(tar.start().waitFor()).isZero();
+  }
+
+  /** Waits until each task has a checkpoint of {@code version}. */
+  void waitForVersion(int version) {
+    await()
+        .atMost(TIMEOUT)
+        .ignoreExceptionsInstanceOf(IOException.class)
+        .untilAsserted(
+            () -> {
+              JsonNode pipeline = fetchStatus().required("pipeline");
+              assertThat(pipeline.required("version").asInt())
+                  .as("%s", pipeline)
+                  .isEqualTo(version);
+              assertThat(pipeline.required("outdated_tasks").asInt()).isZero();
+            });
   }
 
   /** Starts {@code ebb local} on free ports, and returns its output once it is ready. */
@@ -171,6 +209,19 @@ public final class EbbProcesses {
       consumer.commitSync();
       return lines;
     }
+  }
+
+  /** Like {@link #readLines} for all partitions, until it has read {@code minLineCount} lines. */
+  List<String> awaitLines(String topic, String group, int minLineCount) {
+    var lines = new ArrayList<String>();
+    await(topic)
+        .atMost(TIMEOUT)
+        .untilAsserted(
+            () -> {
+              lines.addAll(readLines(topic, group, _ -> true));
+              assertThat(lines).hasSizeGreaterThanOrEqualTo(minLineCount);
+            });
+    return lines;
   }
 
   /** Returns the file that receives the command's output. */

@@ -1,11 +1,9 @@
 package dev.ebb.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -18,8 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
  * events.jsonl} once, with wrong results, and the cluster starts by replaying that log.
  */
 class ExactValuesIT {
-  private static final Path FIXTURES =
-      Path.of(System.getProperty("ebb.home"), "system-tests/stored-data/values");
+  private static final Path FIXTURES = EbbProcesses.STORED_DATA.resolve("values");
 
   private static final String CODES_SOURCE =
       """
@@ -53,15 +50,10 @@ class ExactValuesIT {
 
   @BeforeAll
   static void startCluster() throws Exception {
-    var tar =
-        new ProcessBuilder(
-            "tar",
-            "--extract",
-            "--file=" + FIXTURES.resolve("0.1.0.tar.gz"),
-            "--directory=" + directory);
-    assertThat(tar.start().waitFor()).isZero();
     ebb = new EbbProcesses(directory);
+    ebb.extractArchive(FIXTURES.resolve("0.1.0.tar.gz"));
     ebb.startCluster(0);
+    ebb.waitForVersion(2);
   }
 
   @AfterAll
@@ -122,14 +114,6 @@ class ExactValuesIT {
   }
 
   private static List<String> readLines(EbbProcesses cluster, String topic, int minLineCount) {
-    var lines = new ArrayList<String>();
-    await(topic)
-        .atMost(EbbProcesses.TIMEOUT)
-        .untilAsserted(
-            () -> {
-              lines.addAll(cluster.readLines(topic, "test", _ -> true));
-              assertThat(lines).hasSizeGreaterThanOrEqualTo(minLineCount);
-            });
-    return lines;
+    return cluster.awaitLines(topic, "test", minLineCount);
   }
 }

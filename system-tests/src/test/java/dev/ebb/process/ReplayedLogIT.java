@@ -14,12 +14,8 @@ import org.junit.jupiter.api.io.TempDir;
 class ReplayedLogIT {
   @Test
   void repeatsTheResultsOfTheSecondRelease(@TempDir Path directory) throws Exception {
-    Path archive =
-        Path.of(System.getProperty("ebb.home"), "system-tests/stored-data/replays/312eaa11.tar.gz");
-    var tar =
-        new ProcessBuilder("tar", "--extract", "--file=" + archive, "--directory=" + directory);
-    assertThat(tar.start().waitFor()).isZero();
     var ebb = new EbbProcesses(directory);
+    ebb.extractArchive(Path.of("replays/312eaa11.tar.gz"));
     try {
       // It returns once all tasks run, which a task with a divergent replay never does.
       ebb.startCluster(0);

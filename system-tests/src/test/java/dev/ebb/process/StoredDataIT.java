@@ -1,12 +1,10 @@
 package dev.ebb.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -30,8 +28,7 @@ class StoredDataIT {
   private EbbProcesses ebb;
 
   static List<Path> listArchives() throws IOException {
-    try (var files =
-        Files.list(Path.of(System.getProperty("ebb.home"), "system-tests/stored-data"))) {
+    try (var files = Files.list(EbbProcesses.STORED_DATA)) {
       return files.filter(file -> file.toString().endsWith(".tar.gz")).sorted().toList();
     }
   }
@@ -49,7 +46,7 @@ class StoredDataIT {
   @ParameterizedTest
   @MethodSource("listArchives")
   void resumesKilledCluster(Path archive) throws Exception {
-    extractArchive(archive);
+    ebb.extractArchive(archive);
 
     ebb.startCluster(0);
     sendRounds(300);
@@ -60,7 +57,7 @@ class StoredDataIT {
   @ParameterizedTest
   @MethodSource("listArchives")
   void restoresBackupWithAnotherShardCount(Path archive) throws Exception {
-    extractArchive(archive);
+    ebb.extractArchive(archive);
 
     ebb.runEbb("restore", "backup", "--store=data-1/store", "--shards=3");
     ebb.startCluster(1);
@@ -69,16 +66,21 @@ class StoredDataIT {
     verifyOutputs(List.of("1"));
   }
 
-  private void extractArchive(Path archive) throws Exception {
-    var tar =
-        new ProcessBuilder("tar", "--extract", "--file=" + archive, "--directory=" + directory);
-    assertThat(tar.start().waitFor()).isZero();
+  /**
+   * Sends some before or during the cluster's own deploy of the binary form, and the others after
+   * it.
+   */
+  private void sendRounds(int firstRound) throws Exception {
+    int middleRound = (firstRound + ROUND_COUNT) / 2;
+    sendRounds(firstRound, middleRound);
+    ebb.waitForVersion(3);
+    sendRounds(middleRound, ROUND_COUNT);
   }
 
-  private void sendRounds(int firstRound) throws Exception {
+  private void sendRounds(int firstRound, int endRound) throws Exception {
     Files.write(
         directory.resolve("rounds.jsonl"),
-        IntStream.range(firstRound * KEY_COUNT, ROUND_COUNT * KEY_COUNT)
+        IntStream.range(firstRound * KEY_COUNT, endRound * KEY_COUNT)
             .mapToObj(
                 index ->
                     "{\"key\": %d, \"round\": %d}".formatted(index % KEY_COUNT, index / KEY_COUNT))
@@ -109,14 +111,7 @@ class StoredDataIT {
             .boxed()
             .flatMap(key -> expectedByKey.apply(key).stream().map(text -> key + " " + text))
             .toList();
-    var actual = new ArrayList<String>();
-    await(topic)
-        .atMost(EbbProcesses.TIMEOUT)
-        .untilAsserted(
-            () -> {
-              actual.addAll(ebb.readLines(topic, group, _ -> true));
-              assertThat(actual).hasSizeGreaterThanOrEqualTo(expected.size());
-            });
+    List<String> actual = ebb.awaitLines(topic, group, expected.size());
     actual.sort(Comparator.comparingInt(line -> Integer.parseInt(line.split(" ", 2)[0])));
     assertThat(actual).as(topic).isEqualTo(expected);
   }

@@ -59,10 +59,14 @@ public final class DeployCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     try (AdminClient client = urlOption.createClient()) {
-      Deployment current =
-          retrier.sendWithRetries(
-              System.nanoTime() + timeout.toNanos(), _ -> client.getDeployment());
-      PipelineSource.Draft draft = codeOptions.draftNextVersion(current, client::downloadContent);
+      Deployment current;
+      PipelineSource.Draft draft;
+      // The cluster may replace a version with the legacy form by itself meanwhile.
+      do {
+        current = fetchDeployment(client);
+        draft = codeOptions.draftNextVersion(current, client::downloadContent);
+      } while (current.hasLegacyForm() && !fetchDeployment(client).hasLegacyForm());
+
       Deployment next = draft.deployment();
       List<Change> changes = draft.changes();
       refuseChanges(
@@ -89,6 +93,11 @@ public final class DeployCommand implements Callable<Integer> {
       deployDraft(client, draft);
     }
     return 0;
+  }
+
+  private Deployment fetchDeployment(AdminClient client) throws IOException, InterruptedException {
+    return retrier.sendWithRetries(
+        System.nanoTime() + timeout.toNanos(), _ -> client.getDeployment());
   }
 
   private void deployDraft(AdminClient client, PipelineSource.Draft draft)

@@ -163,6 +163,7 @@ final class WorkerRole {
         options.getNodeId(),
         new RelayedPartitions(loop, environment.network(), controlPlane));
     TopicServer.serve(loop, environment.network(), controlPlane, worker);
+    FormUpgrader.start(environment, controlPlane, options.dataDirectory.resolve("form-upgrade"));
     return worker;
   }
 }

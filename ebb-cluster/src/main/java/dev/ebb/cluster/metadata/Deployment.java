@@ -60,6 +60,11 @@ public record Deployment(
     return layout.version();
   }
 
+  /** See {@link Layout#hasLegacyForm}. */
+  public boolean hasLegacyForm() {
+    return layout.hasLegacyForm(getVersion());
+  }
+
   /** See {@link Layout#chains}. */
   public List<ChainDescriptor> chains() {
     return layout.chains();

@@ -163,6 +163,7 @@ public final class ClusterState {
       case Command.Restore restore -> deploy(restore.clusterId(), restore.deployment(), true);
       case Command.ProposeDeployment(Deployment proposed, boolean mayChangeKeys) ->
           deployments.proposeCandidate(new Candidate(version, proposed, mayChangeKeys));
+      case Command.ProposeFormUpgrade upgrade -> deployments.proposeFormUpgrade(version, upgrade);
       case Command.RecordLoad load -> deployments.recordLoad(load);
       case Command.Join join -> join(join);
       case Command.SetStatus change -> membership.setStatus(change.member(), change.status());

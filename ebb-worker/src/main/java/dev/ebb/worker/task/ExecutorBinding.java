@@ -66,6 +66,10 @@ final class ExecutorBinding {
     return eventTimeChains;
   }
 
+  boolean isRewritingState() {
+    return executor != null && executor.isRewritingState();
+  }
+
   ChainExecutor getExecutor() {
     return Objects.requireNonNull(executor);
   }

@@ -327,9 +327,7 @@ public final class Task {
         new TaskReport(
             id,
             lifecycle.getReportedPhase(),
-            isRunning() && isAwaitingUploads()
-                ? "its input is throttled until the object store has caught up"
-                : lifecycle.getStopReason(),
+            describeWait(),
             ingress.takeAdmittedRecords(),
             ingress.takeLatestTimestampMs(),
             processedRecords,
@@ -369,6 +367,15 @@ public final class Task {
 
   boolean hasUnfinishedWork() {
     return hasUnfinishedWork;
+  }
+
+  private @Nullable String describeWait() {
+    if (isRunning() && binding.isRewritingState()) {
+      return "it is converting the keys that an earlier release has stored";
+    }
+    return isRunning() && isAwaitingUploads()
+        ? "its input is throttled until the object store has caught up"
+        : lifecycle.getStopReason();
   }
 
   private boolean needsEmptyBlock(long taskTimeMs) {

@@ -145,10 +145,11 @@ public final class StateUpgrade {
    */
   public @Nullable BiConsumer<Object, Object> findKeyCheck(Edge edge) {
     LegacyTimeCheck check =
-        variantScan == null
-            ? null
-            : LegacyTimeCheck.createIfNeeded(topology, state.getSchemas(), edge);
-    return check == null ? null : check::checkKey;
+        LegacyForm.<@Nullable LegacyTimeCheck>call(
+            () -> LegacyTimeCheck.createIfNeeded(topology, state.getSchemas(), edge));
+    return check == null
+        ? null
+        : (record, key) -> LegacyForm.run(() -> check.checkKey(record, key));
   }
 
   /** Throws before a record of {@code stageName} would miss some of the state of {@code key}. */

@@ -1,0 +1,126 @@
+package dev.ebb.deploy.compat;
+
+import dev.ebb.api.Stage;
+import dev.ebb.api.codec.Codec;
+import dev.ebb.api.codec.Decoder;
+import dev.ebb.api.compat.LegacyForm;
+import dev.ebb.api.state.BlobState;
+import dev.ebb.api.state.MapState;
+import dev.ebb.deploy.ClassScanner;
+import dev.ebb.runtime.graph.ProbeTimeout;
+import dev.ebb.runtime.graph.StageGraph;
+import dev.ebb.runtime.graph.StageStates;
+import dev.ebb.runtime.keyed.KeyCodecs;
+import dev.ebb.runtime.operator.UserCode;
+import dev.ebb.runtime.schema.Change;
+import dev.ebb.runtime.schema.SampleEncoder;
+import java.io.IOException;
+import java.lang.classfile.ClassModel;
+import java.lang.classfile.constantpool.MemberRefEntry;
+import java.lang.classfile.constantpool.PoolEntry;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/** Finds the code whose meaning changes with the end of the {@link LegacyForm}. */
+final class FormHazards {
+  private static final int SAMPLE_COUNT = 64;
+  private static final Set<String> CODEC_CLASSES =
+      Set.of("dev/ebb/api/Format", "dev/ebb/api/codec/Codec");
+  private static final Set<String> BYTE_ARRAY_METHODS = Set.of("toByteArray", "fromByteArray");
+
+  private FormHazards() {}
+
+  static List<Change> listChanges(StageGraph graph, byte[] jar) throws IOException {
+    var subjectsByKeyCodec = new LinkedHashMap<Codec<?>, String>();
+    var stageStates = new StageStates(graph);
+    for (Stage stage : graph.getStages()) {
+      String subject = "stage '" + stage.name() + "'";
+      if (stage.keyType() != null && stage.operation() instanceof Stage.KeyedProcess) {
+        subjectsByKeyCodec.putIfAbsent(stage.keyType().codec(), subject);
+      }
+      for (Object descriptor : stageStates.listDescriptors(stage)) {
+        if (descriptor instanceof MapState.Descriptor<?, ?> map) {
+          subjectsByKeyCodec.putIfAbsent(
+              map.keyCodec(), "state '" + map.name() + "' of " + subject);
+        } else if (descriptor instanceof BlobState.Descriptor<?> blobs) {
+          subjectsByKeyCodec.putIfAbsent(
+              blobs.nameCodec(), "state '" + blobs.name() + "' of " + subject);
+        }
+      }
+    }
+    var changes = new ArrayList<Change>();
+    subjectsByKeyCodec.forEach(
+        (codec, subject) -> {
+          if (ProbeTimeout.callWithTimeout(() -> Optional.of(hasLossyLegacyForm(codec)))
+              .orElse(false)) {
+            changes.add(
+                new Change(
+                    Change.Severity.REKEYING,
+                    "the key of "
+                        + subject
+                        + " cannot be restored from the JSON in which earlier"
+                        + " releases stored it, so it may not find its state; make the fields that"
+                        + " JSON omits transient, and truncate a time as its pattern does"));
+          }
+        });
+    findByteArrayCaller(jar)
+        .ifPresent(
+            className ->
+                changes.add(
+                    new Change(
+                        Change.Severity.LOSSY,
+                        "class "
+                            + className
+                            + " calls a codec's toByteArray or fromByteArray, whose"
+                            + " bytes are no longer JSON for a JSON format; if it has stored such"
+                            + " bytes itself, it must parse those with readValue")));
+    return changes;
+  }
+
+  private static <K> boolean hasLossyLegacyForm(Codec<K> declared) {
+    if (!LegacyForm.call(() -> KeyCodecs.mayUseFormat(declared))) {
+      return false;
+    }
+    Codec<K> codec = KeyCodecs.toCanonical(declared);
+    return IntStream.range(0, SAMPLE_COUNT)
+        .mapToObj(index -> SampleEncoder.encodeSample(codec.getSchema(), index))
+        .flatMap(Optional::stream)
+        .flatMap(sample -> UserCode.tryCall(() -> codec.decode(new Decoder(sample))).stream())
+        .anyMatch(
+            key -> {
+              Supplier<K> restored = () -> LegacyForm.call(() -> copyKey(declared, key));
+              return !Objects.equals(
+                  KeyCodecs.tryEncodeKey(codec, () -> key),
+                  KeyCodecs.tryEncodeKey(codec, restored));
+            });
+  }
+
+  private static <K> K copyKey(Codec<K> codec, K key) {
+    return codec.fromByteArray(KeyCodecs.toCanonical(codec).toByteArray(key));
+  }
+
+  /** Returns nothing if {@code jar} creates no JSON format. */
+  private static Optional<String> findByteArrayCaller(byte[] jar) throws IOException {
+    boolean usesJson = false;
+    String caller = null;
+    for (ClassModel type : ClassScanner.readClasses(jar)) {
+      for (PoolEntry entry : type.constantPool()) {
+        if (entry instanceof MemberRefEntry member) {
+          String owner = member.owner().asInternalName();
+          usesJson |= owner.equals("dev/ebb/json/Json");
+          if (CODEC_CLASSES.contains(owner)
+              && BYTE_ARRAY_METHODS.contains(member.name().stringValue())) {
+            caller = type.thisClass().asInternalName().replace('/', '.');
+          }
+        }
+      }
+    }
+    return Optional.ofNullable(usesJson ? caller : null);
+  }
+}
