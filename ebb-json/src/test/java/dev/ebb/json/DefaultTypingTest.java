@@ -4,6 +4,7 @@ import static dev.ebb.json.JsonTexts.storeAndRead;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ebb.api.Format;
+import dev.ebb.api.compat.LegacyForm;
 import dev.ebb.api.compat.Revision;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -15,7 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.DefaultTyping;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.jsontype.BasicPolymorphicTypeValidator;
@@ -36,13 +36,22 @@ class DefaultTypingTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The list with its type ID is also a valid list without one",
-      withExceptions = AssertionError.class)
   void readsUntypedListOfFirstRelease() {
     var list = new UntypedList(new ArrayList<>(List.of("a")));
 
-    assertThat(storeAndRead(createFormat(UntypedList.class), list, Revision.V1)).isEqualTo(list);
+    for (Revision writer : Revision.values()) {
+      assertThat(
+              LegacyForm.decodeAfterFirstRelease(
+                  () -> storeAndRead(createFormat(UntypedList.class), list, writer)))
+          .isEqualTo(list);
+    }
+  }
+
+  @Test
+  void keepsListThatResemblesTypeIdInOtherTasks() {
+    var list = new UntypedList(List.of(ArrayList.class.getName(), List.of("a")));
+
+    assertThat(storeAndRead(createFormat(UntypedList.class), list, Revision.V3)).isEqualTo(list);
   }
 
   private static <T> Format<T> createFormat(Class<T> type) {

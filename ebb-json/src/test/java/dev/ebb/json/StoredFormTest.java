@@ -25,7 +25,6 @@ import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.annotation.JsonSerialize;
 import tools.jackson.databind.node.JsonNodeFactory;
@@ -125,9 +124,6 @@ class StoredFormTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Earlier releases stored the innermost fields without the outer prefix",
-      withExceptions = AssertionError.class)
   void readsNestedUnwrappedValueOfEarlierReleases() {
     record Money(long cents) {}
     record Totals(int count, @JsonUnwrapped Money sum) {}

@@ -27,7 +27,6 @@ import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A replay into a changed record type keeps the values, or writes a replayable dead letter. */
 class ReplayConversionTest {
@@ -163,9 +162,6 @@ class ReplayConversionTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The replay header of the second release names only the top-level fields",
-      withExceptions = AssertionError.class)
   void rejectsRenamedNestedJsonFieldOfSecondRelease() {
     assertRejected(
         Revision.V2,

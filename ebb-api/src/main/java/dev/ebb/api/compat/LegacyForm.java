@@ -12,7 +12,19 @@ public final class LegacyForm {
   private static final ScopedValue<Boolean> ACTIVE = ScopedValue.newInstance();
   private static final ScopedValue.Carrier ACTIVE_BINDING = ScopedValue.where(ACTIVE, true);
 
+  private static final ScopedValue<Boolean> FIRST_RELEASE = ScopedValue.newInstance();
+
   private LegacyForm() {}
+
+  /** Returns whether release 0.1.0 may have written the value that this thread is decoding. */
+  public static boolean mayBeOfFirstRelease() {
+    return FIRST_RELEASE.isBound();
+  }
+
+  /** Returns the result of {@code decoder}, during which {@link #mayBeOfFirstRelease} is true. */
+  public static <T extends @Nullable Object> T decodeAfterFirstRelease(Supplier<T> decoder) {
+    return ScopedValue.where(FIRST_RELEASE, true).call(decoder::get);
+  }
 
   public static boolean isActive() {
     return ACTIVE.isBound();

@@ -45,6 +45,9 @@ public enum ReplayRules {
   /** {@code 17.0} is not read exactly as a short or a byte. */
   STRICT_SHORT_SYNTAX(Revision.V2),
 
+  /** The unwrapped fields and the type ids that the first two releases have stored are misread. */
+  MISREAD_EARLIER_JSON(Revision.V3),
+
   // Stored keys
 
   /** A key's encoding loses time zones and unpaired surrogates. */
@@ -130,6 +133,9 @@ public enum ReplayRules {
   NO_REROUTING(Revision.V2),
 
   // Dead letters
+
+  /** A dead letter without a whole outline is replayed although a nested JSON field is renamed. */
+  UNCHECKED_NESTED_RENAMES(Revision.V3),
 
   /** A dead letter identifies its target by the stage's name alone. */
   REPLAY_TARGET_BY_NAME(Revision.V2),

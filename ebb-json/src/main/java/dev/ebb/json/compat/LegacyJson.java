@@ -57,6 +57,7 @@ public final class LegacyJson<T> implements Codec<T> {
 
   private final boolean isText;
   private final PatternedTimes times;
+  private final UnwrappedNames unwrappedNames;
   private final Bindings<T> values;
   private final Bindings<T> keys;
   private final Map<StaleFields, Bindings<T>> filteringBindings = new ConcurrentHashMap<>();
@@ -81,6 +82,7 @@ public final class LegacyJson<T> implements Codec<T> {
             .build();
     isText = mapper.tokenStreamFactory() instanceof JsonFactory;
     times = new PatternedTimes(plainMapper);
+    unwrappedNames = new UnwrappedNames(type, plainMapper);
     values = new Bindings<>(() -> createBinding(createMapper(/* isKey= */ false)));
     keys = new Bindings<>(() -> createBinding(createMapper(/* isKey= */ true)));
     schema =
@@ -142,9 +144,13 @@ public final class LegacyJson<T> implements Codec<T> {
     if (value != null) {
       return value;
     }
+    boolean repairsForm = isText && !ReplayRules.MISREAD_EARLIER_JSON.isActive();
+    if (repairsForm && LegacyForm.mayBeOfFirstRelease() && hasTypeIds(json)) {
+      return readWithTypeIds(json, staleFields).orElseThrow();
+    }
     try {
       return (staleFields.isEmpty() ? getBinding() : getFilteringBinding(staleFields))
-          .readValue(json);
+          .readValue(repairsForm ? unwrappedNames.addPrefixes(json) : json);
     } catch (DecodingException e) {
       return readWithTypeIds(json, staleFields).orElseThrow(() -> e);
     }
@@ -158,6 +164,20 @@ public final class LegacyJson<T> implements Codec<T> {
     return filteringBindings
         .computeIfAbsent(staleFields, _ -> new Bindings<>(factory))
         .getCurrent();
+  }
+
+  /**
+   * A type ID is also valid as an element of an untyped list, so only its writer tells them apart.
+   */
+  private boolean hasTypeIds(Bytes json) {
+    return readWithTypeIds(json, StaleFields.NONE)
+        .filter(
+            value -> json.equals(Bytes.wrap(plainMapper.writerFor(type).writeValueAsBytes(value))))
+        .filter(
+            value ->
+                !json.equals(
+                    Bytes.wrap(SubclassCheck.writeUncheckedValue(value, getBinding()::writeValue))))
+        .isPresent();
   }
 
   /** Release 0.1.0 stored the type IDs of default typing, which {@link TypeTags} does not read. */
@@ -184,7 +204,7 @@ public final class LegacyJson<T> implements Codec<T> {
       AnnotatedReaders.register(builder);
       PresentationRules.registerReaders(builder);
       if (!isKey) {
-        builder.addModule(NestedUnwrapping.createModule());
+        builder.addModule(NestedUnwrapping.createModule(() -> {}));
         PresentationRules.registerWriters(
             builder, BoundProperties.findProperties(type, plainMapper), times);
         annotatedWrapper = annotated -> PresentationRules.wrapAnnotatedWriter(annotated, times);

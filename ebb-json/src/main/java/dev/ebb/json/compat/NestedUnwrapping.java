@@ -16,9 +16,16 @@ import tools.jackson.databind.util.NameTransformer;
  * Jackson reads those names, but does not write them if the inner value has a final class.
  */
 final class NestedUnwrapping extends ValueSerializerModifier {
-  static JacksonModule createModule() {
+  private final transient Runnable onRename;
+
+  private NestedUnwrapping(Runnable onRename) {
+    this.onRename = onRename;
+  }
+
+  /** {@code onRename} runs when a serializer is created whose names may differ from Jackson's. */
+  static JacksonModule createModule(Runnable onRename) {
     return new SimpleModule(NestedUnwrapping.class.getName())
-        .setSerializerModifier(new NestedUnwrapping());
+        .setSerializerModifier(new NestedUnwrapping(onRename));
   }
 
   @Override
@@ -34,7 +41,7 @@ final class NestedUnwrapping extends ValueSerializerModifier {
     return writers;
   }
 
-  private static BeanPropertyWriter replaceWriter(
+  private BeanPropertyWriter replaceWriter(
       UnwrappingBeanPropertyWriter standard, SerializationConfig config) {
     NameTransformer transformer =
         config
@@ -45,7 +52,7 @@ final class NestedUnwrapping extends ValueSerializerModifier {
         : new RenamingWriter(standard, transformer, new SerializedString(standard.getName()));
   }
 
-  private static final class RenamingWriter extends UnwrappingBeanPropertyWriter {
+  private final class RenamingWriter extends UnwrappingBeanPropertyWriter {
     RenamingWriter(
         UnwrappingBeanPropertyWriter base, NameTransformer transformer, SerializedString name) {
       super(base, transformer, name);
@@ -61,6 +68,7 @@ final class NestedUnwrapping extends ValueSerializerModifier {
     public UnwrappingBeanPropertyWriter rename(NameTransformer transformer) {
       var renamed = (RenamingWriter) super.rename(transformer);
       if (_serializer != null) {
+        onRename.run();
         renamed._serializer = _serializer.unwrappingSerializer(transformer);
       }
       return renamed;

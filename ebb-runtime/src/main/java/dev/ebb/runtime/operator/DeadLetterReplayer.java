@@ -2,6 +2,7 @@ package dev.ebb.runtime.operator;
 
 import dev.ebb.api.KeyType;
 import dev.ebb.api.Message;
+import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Schema;
@@ -11,8 +12,10 @@ import dev.ebb.runtime.graph.Edge;
 import dev.ebb.runtime.keyed.BatchKeys;
 import dev.ebb.runtime.schema.HistoryDecoder;
 import dev.ebb.runtime.schema.SchemaConversion;
+import dev.ebb.runtime.schema.compat.JsonRenames;
 import dev.ebb.runtime.schema.compat.OutlineComparison;
 import dev.ebb.runtime.schema.compat.OutlineComparison.Role;
+import dev.ebb.runtime.schema.compat.StoredOutline;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -154,17 +157,29 @@ final class DeadLetterReplayer {
     if (written == null) {
       return header.removeFailureHeaders(deadLetter);
     }
+    Bytes value = Objects.requireNonNull(deadLetter.value());
+    Codec<Object> codec = edge.input().codec();
     Function<Decoder, Object> reader =
         decoder -> {
-          if (!chain.follows(ReplayRules.UNCHECKED_REPLAY_SCHEMA)
-              && !isCheckedByDeploys(written, edge)) {
+          boolean needsCheck =
+              !chain.follows(ReplayRules.UNCHECKED_REPLAY_SCHEMA)
+                  && !isCheckedByDeploys(written, edge);
+          if (needsCheck) {
             requireNoReplacement(
                 written, edge, header.hasOutlines() ? Role.RECORD : Role.LEGACY_RECORD);
           }
-          return SchemaConversion.createReader(written, edge.input().codec()).apply(decoder);
+          Object record = SchemaConversion.createReader(written, codec).apply(decoder);
+          if (needsCheck
+              && LegacyForm.isActive()
+              && !chain.follows(ReplayRules.UNCHECKED_NESTED_RENAMES)
+              && (!header.hasOutlines() || StoredOutline.isTruncated(codec.getSchema()))) {
+            JsonRenames.findRename(value, record, codec)
+                .ifPresent(DeadLetterReplayer::rejectReplacement);
+          }
+          return record;
         };
     return HistoryDecoder.bindForm(header.hasLegacyForm(), written, reader)
-        .apply(new Decoder(Objects.requireNonNull(deadLetter.value())));
+        .apply(new Decoder(value));
   }
 
   /** A deploy compares the records of a handoff, but not those within a chain. */
@@ -184,12 +199,14 @@ final class DeadLetterReplayer {
     if (LegacyForm.isActive()) {
       replacements.addAll(OutlineComparison.compare(written, expected, role).getReplacements());
     }
-    if (!replacements.isEmpty()) {
-      throw new IllegalStateException(
-          replacements.getFirst()
-              + "; deploy a version with the record's earlier type and fields, and replay this dead"
-              + " letter");
-    }
+    replacements.stream().findFirst().ifPresent(DeadLetterReplayer::rejectReplacement);
+  }
+
+  private static void rejectReplacement(String description) {
+    throw new IllegalStateException(
+        description
+            + "; deploy a version with the record's earlier type and fields, and replay this dead"
+            + " letter");
   }
 
   /** Returns whether a task of the target's chain can select a record's key on {@code edge}. */

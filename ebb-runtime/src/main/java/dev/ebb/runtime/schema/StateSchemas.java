@@ -4,6 +4,7 @@ import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Schema;
 import dev.ebb.api.codec.StaleFields;
+import dev.ebb.api.compat.LegacyForm;
 import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.cluster.metadata.Layout;
 import dev.ebb.cluster.metadata.SchemaHistory;
@@ -176,10 +177,17 @@ public final class StateSchemas {
             projections,
             staleRecordFields,
             codec);
-    return HistoryDecoder.bindForm(
-        layout.hasLegacyForm(tag),
-        history.getSchema(tag),
-        decoder -> staleFields.callDecoder(() -> reader.apply(decoder)));
+    Function<Decoder, V> bound =
+        HistoryDecoder.bindForm(
+            layout.hasLegacyForm(tag),
+            history.getSchema(tag),
+            decoder -> staleFields.callDecoder(() -> reader.apply(decoder)));
+    return layout.hasLegacyForm(tag)
+        ? decoder ->
+            hasLegacyKeys
+                ? LegacyForm.decodeAfterFirstRelease(() -> bound.apply(decoder))
+                : bound.apply(decoder)
+        : bound;
   }
 
   private StaleFields findStaleFields(int tag) {

@@ -10,6 +10,7 @@ import dev.ebb.api.codec.Schema.RecordOf;
 import dev.ebb.api.codec.Schema.UnionOf;
 import dev.ebb.api.compat.DocumentOutline;
 import dev.ebb.api.compat.DocumentOutline.Part;
+import dev.ebb.runtime.operator.RedriveHeader;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -40,6 +41,16 @@ public record StoredOutline(String className, List<Part> parts) {
           return document;
         });
     return outlines;
+  }
+
+  /** Returns whether a header keeps only the top level of an outline in {@code schema}. */
+  public static boolean isTruncated(Schema schema) {
+    return schema
+        .streamParts()
+        .anyMatch(
+            part ->
+                part instanceof Document(DocumentOutline outline)
+                    && outline.getParts().size() > MAX_PART_COUNT);
   }
 
   /** The inverse of {@link #listOutlines}. */
