@@ -70,7 +70,7 @@ class JsonStateIT {
     ebb.runEbb("restore", "split-keys-backup", "--store=data-1/store");
     ebb.startCluster(1);
     waitForStatus("until the next 'ebb deploy': the key of stage 'count'");
-    produceLines("words", List.of("b a"));
+    produceLines("words", List.of("\"b a\""));
     assertThat(readLines("counts", 6))
         .contains("[a, b] 3")
         .filteredOn("[a, b] 2"::equals)
@@ -88,7 +88,7 @@ class JsonStateIT {
         "--jar=canonical.jar",
         "--param=split-keys=1",
         ebb.getUrlOption());
-    produceLines("words", List.of("a b", "c d"));
+    produceLines("words", List.of("\"a b\"", "\"c d\""));
 
     assertThat(readLines("counts", 1)).containsExactly("[c, d] 2");
     readLines("dead-letters", 1);
