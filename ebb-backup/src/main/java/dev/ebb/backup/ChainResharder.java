@@ -140,7 +140,7 @@ final class ChainResharder {
                     tableName,
                     key,
                     value,
-                    row -> keys.findHash(row, oldShard).orElse(oldShard));
+                    row -> keys.findRowHash(row, oldShard).orElse(oldShard));
               } else if (ReplicatedTables.containsTable(tableName)) {
                 if (old.id().shard() == 0 || !ReplicatedTables.isInEveryShard(tableName)) {
                   spillToAllShards(tableName, key, value);
