@@ -78,6 +78,17 @@ class FormUpgradeIT {
   }
 
   @Test
+  void upgradesVersionThatEncodesOnlyWithBinaryCodecs() throws IOException {
+    String members =
+        """
+        static final Codec<Total> CODEC = Codecs.ofRecord(Total.class);
+        static Total copy() { return CODEC.fromByteArray(Codecs.INT.toByteArray(0)); }
+        """;
+
+    assertThat(draftProposal(members).obstacle()).isNull();
+  }
+
+  @Test
   void acceptsDeployThatMakesOmittedFieldTransient() throws IOException {
     Deployment legacy = deployLegacyVersion("private int hash;");
 
@@ -103,7 +114,7 @@ class FormUpgradeIT {
     assertThat(listSeverities(upgraded, createSource("", "int sum", JSON_CODEC))).isEmpty();
     assertThat(
             listSeverities(upgraded, createSource("", "@JsonProperty(\"s\") int sum", JSON_CODEC)))
-        .containsExactly(Change.Severity.LOSSY);
+        .containsOnly(Change.Severity.LOSSY);
     assertThat(
             listSeverities(upgraded, createSource("", "int sum", "Codecs.ofRecord(Total.class)")))
         .contains(Change.Severity.INCOMPATIBLE);

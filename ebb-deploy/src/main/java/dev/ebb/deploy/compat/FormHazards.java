@@ -15,24 +15,17 @@ import dev.ebb.runtime.operator.UserCode;
 import dev.ebb.runtime.schema.Change;
 import dev.ebb.runtime.schema.SampleEncoder;
 import java.io.IOException;
-import java.lang.classfile.ClassModel;
-import java.lang.classfile.constantpool.MemberRefEntry;
-import java.lang.classfile.constantpool.PoolEntry;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Finds the code whose meaning changes with the end of the {@link LegacyForm}. */
 final class FormHazards {
   private static final int SAMPLE_COUNT = 64;
-  private static final Set<String> CODEC_CLASSES =
-      Set.of("dev/ebb/api/Format", "dev/ebb/api/codec/Codec");
-  private static final Set<String> BYTE_ARRAY_METHODS = Set.of("toByteArray", "fromByteArray");
 
   private FormHazards() {}
 
@@ -69,7 +62,7 @@ final class FormHazards {
                         + " JSON omits transient, and truncate a time as its pattern does"));
           }
         });
-    findByteArrayCaller(jar)
+    ByteArrayCalls.findCaller(ClassScanner.readClasses(jar))
         .ifPresent(
             className ->
                 changes.add(
@@ -103,24 +96,5 @@ final class FormHazards {
 
   private static <K> K copyKey(Codec<K> codec, K key) {
     return codec.fromByteArray(KeyCodecs.toCanonical(codec).toByteArray(key));
-  }
-
-  /** Returns nothing if {@code jar} creates no JSON format. */
-  private static Optional<String> findByteArrayCaller(byte[] jar) throws IOException {
-    boolean usesJson = false;
-    String caller = null;
-    for (ClassModel type : ClassScanner.readClasses(jar)) {
-      for (PoolEntry entry : type.constantPool()) {
-        if (entry instanceof MemberRefEntry member) {
-          String owner = member.owner().asInternalName();
-          usesJson |= owner.equals("dev/ebb/json/Json");
-          if (CODEC_CLASSES.contains(owner)
-              && BYTE_ARRAY_METHODS.contains(member.name().stringValue())) {
-            caller = type.thisClass().asInternalName().replace('/', '.');
-          }
-        }
-      }
-    }
-    return Optional.ofNullable(usesJson ? caller : null);
   }
 }

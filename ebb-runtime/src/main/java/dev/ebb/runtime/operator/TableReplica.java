@@ -9,8 +9,10 @@ import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.api.codec.SelfDescribingCodec;
 import dev.ebb.cluster.io.VersionedCodec;
+import dev.ebb.cluster.metadata.Layout;
 import dev.ebb.runtime.graph.StageGraph;
 import dev.ebb.runtime.graph.StageHistories;
+import dev.ebb.runtime.keyed.KeyCodecs;
 import dev.ebb.runtime.keyed.TaskState;
 import dev.ebb.runtime.keyed.compat.StateUpgrade;
 import dev.ebb.runtime.schema.HistoryDecoder;
@@ -80,9 +82,6 @@ final class TableReplica extends AbstractMap<Object, Object> {
     state = chain.state;
     boolean isOwnChain = chain.topology.graph().getChainIndex(source) == chain.task.chain();
     declaredKeyCodec = Objects.requireNonNull(source.keyType()).codec();
-    keyCodec =
-        StateUpgrade.wrapIndexCodec(
-            state, chain.topology.layout(), declaredKeyCodec, this::containsEncoding);
     updateCodec =
         SelfDescribingCodec.enableWithin(Objects.requireNonNull(source.findTable()).updateCodec());
     updates =
@@ -96,6 +95,21 @@ final class TableReplica extends AbstractMap<Object, Object> {
     // A copy that has missed updates is abandoned, since a missed deletion is never sent again.
     OptionalInt copyVersion =
         StageHistories.findCopyVersion(chain.topology.layout(), source.name(), chain.task.chain());
+    Layout layout = chain.topology.layout();
+    int firstVersion =
+        copyVersion.orElseGet(
+            () ->
+                layout
+                    .links()
+                    .get(findLinkIndex(chain, source))
+                    .records()
+                    .revisions()
+                    .getFirst()
+                    .firstVersion());
+    keyCodec =
+        layout.hasLegacyForm(firstVersion)
+            ? StateUpgrade.wrapIndexCodec(state, declaredKeyCodec, this::containsEncoding)
+            : KeyCodecs.toCanonical(declaredKeyCodec);
     String suffix = copyVersion.isPresent() ? "-" + copyVersion.getAsInt() : "";
     String prefix = (isOwnChain ? OWN_ROWS_PREFIX : TABLE_PREFIX) + source.name();
     String indexTableName = prefix + "/indexes" + suffix;

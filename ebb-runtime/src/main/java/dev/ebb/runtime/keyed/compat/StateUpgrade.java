@@ -10,7 +10,6 @@ import dev.ebb.cluster.metadata.Layout;
 import dev.ebb.runtime.graph.Edge;
 import dev.ebb.runtime.graph.Topology;
 import dev.ebb.runtime.keyed.CanonicalKeys;
-import dev.ebb.runtime.keyed.KeyCodecs;
 import dev.ebb.runtime.keyed.KeyForm;
 import dev.ebb.runtime.keyed.StageTimers;
 import dev.ebb.runtime.keyed.StateExpiry;
@@ -131,12 +130,12 @@ public final class StateUpgrade {
     }
   }
 
-  /** Returns the encoder of the keys in such a table. */
+  /**
+   * Returns the encoder of the keys in such a table, if a version with the legacy form began it.
+   */
   public static <K> Codec<K> wrapIndexCodec(
-      TaskState state, Layout layout, Codec<K> codec, Predicate<Bytes> hasEntry) {
-    return layout.hasLegacyHistory()
-        ? LegacyKeyCodec.wrapNameCodec(state, LegacyCodec.bindCodec(codec), hasEntry)
-        : KeyCodecs.toCanonical(codec);
+      TaskState state, Codec<K> codec, Predicate<Bytes> hasEntry) {
+    return LegacyKeyCodec.wrapNameCodec(state, LegacyCodec.bindCodec(codec), hasEntry);
   }
 
   /**
