@@ -5,7 +5,6 @@ import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.api.codec.Schema;
-import dev.ebb.runtime.schema.Schemas;
 import java.util.OptionalInt;
 import java.util.function.Supplier;
 
@@ -20,7 +19,10 @@ public final class CanonicalKeys implements KeyForm {
     Schema schema = codec.getSchema();
     Codec<Object> canonical = KeyCodecs.toCanonical(codec);
     entryCodec = UnreadableKey.extendCodec(state, schema, canonical, _ -> OptionalInt.empty());
-    wakeupCodec = Schemas.mayUseFormat(schema) ? new DelimitedCodec(canonical) : entryCodec;
+    wakeupCodec =
+        schema.streamParts().anyMatch(Schema.Opaque.class::isInstance)
+            ? new DelimitedCodec(canonical)
+            : entryCodec;
   }
 
   @Override

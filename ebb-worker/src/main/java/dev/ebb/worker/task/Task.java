@@ -369,7 +369,7 @@ public final class Task {
     return hasUnfinishedWork;
   }
 
-  private @Nullable String describeWait() {
+  private String describeWait() {
     if (isRunning() && binding.isRewritingState()) {
       return "it is converting the keys that an earlier release has stored";
     }
