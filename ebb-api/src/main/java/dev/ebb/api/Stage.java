@@ -50,17 +50,8 @@ public record Stage(
       implements Operation {}
 
   /** See {@link Stream#trackEventTime}. */
-  public record EventTime(
-      ToLongFunction<Object> timeSelector,
-      Duration maxDisorder,
-      Duration idleTimeout,
-      Duration maxSkew)
-      implements Operation {
-    /** Returns how far a correct event time can be behind another that arrives with it. */
-    public Duration getMaxLag() {
-      return maxDisorder.plus(maxSkew);
-    }
-  }
+  public record EventTime(ToLongFunction<Object> timeSelector, EventTimeSettings settings)
+      implements Operation {}
 
   /**
    * See {@link Stream#lookUp}.

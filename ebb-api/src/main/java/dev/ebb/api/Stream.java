@@ -18,8 +18,6 @@ import org.jspecify.annotations.Nullable;
  * identifies its state, and a codec for the records that it emits.
  */
 public sealed class Stream<T> permits KeyedStream {
-  private static final Duration DEFAULT_MAX_SKEW = Duration.ofMinutes(5);
-
   final Pipeline pipeline;
   final List<Stage.Input> inputs;
 
@@ -72,35 +70,41 @@ public sealed class Stream<T> permits KeyedStream {
     return new Stream<>(pipeline, addStage(name, combine, getCodec()));
   }
 
-  /** Tracks event time with a {@code maxSkew} of five minutes. */
+  /** Tracks event time with {@link EventTimeSettings#of}. */
   public Stream<T> trackEventTime(
       String name, ToLongFunction<T> timeSelector, Duration maxDisorder, Duration idleTimeout) {
-    return trackEventTime(name, timeSelector, maxDisorder, idleTimeout, DEFAULT_MAX_SKEW);
+    return trackEventTime(name, timeSelector, EventTimeSettings.of(maxDisorder, idleTimeout));
   }
 
-  /**
-   * Adds a stage that derives each partition's watermark, for the windows after it: the latest
-   * event time so far, at most the task's time, less {@code maxDisorder}.
-   *
-   * @param timeSelector returns a record's event time, in milliseconds since 1970
-   * @param idleTimeout how long a partition without records holds the watermark back
-   * @param maxSkew how wrong a producer's clock may be; event times of a clock that is further
-   *     ahead or behind neither advance nor hold the watermark
-   */
+  /** Tracks event time with {@link EventTimeSettings#withMaxSkew}. */
   public Stream<T> trackEventTime(
       String name,
       ToLongFunction<T> timeSelector,
       Duration maxDisorder,
       Duration idleTimeout,
       Duration maxSkew) {
+    return trackEventTime(
+        name, timeSelector, EventTimeSettings.of(maxDisorder, idleTimeout).withMaxSkew(maxSkew));
+  }
+
+  /**
+   * Adds a stage that derives each partition's watermark, for the windows after it: the event time
+   * that its producers have reached, at most the task's time, less the maximum disorder.
+   *
+   * @param timeSelector returns a record's event time, in milliseconds since 1970
+   */
+  public Stream<T> trackEventTime(
+      String name, ToLongFunction<T> timeSelector, EventTimeSettings settings) {
     requireArgument(name, "timeSelector", timeSelector);
-    if (maxDisorder.isNegative() || idleTimeout.toMillis() < 1 || maxSkew.isNegative()) {
+    if (settings.maxDisorder().isNegative()
+        || settings.idleTimeout().toMillis() < 1
+        || settings.maxSkew().isNegative()
+        || settings.maxDelay().compareTo(settings.maxSkew()) < 0) {
       throw new InvalidPipelineException(
-          "stage '%s' needs a maxDisorder from 0, an idleTimeout from 1 ms and a maxSkew from 0, but has %s, %s and %s"
-              .formatted(name, maxDisorder, idleTimeout, maxSkew));
+          "stage '%s' needs a maxDisorder from 0, an idleTimeout from 1 ms and a maxSkew from 0 up to maxDelay, but has %s"
+              .formatted(name, settings));
     }
-    var eventTime =
-        new Stage.EventTime(Stage.eraseType(timeSelector), maxDisorder, idleTimeout, maxSkew);
+    var eventTime = new Stage.EventTime(Stage.eraseType(timeSelector), settings);
     return new Stream<>(pipeline, addStage(name, eventTime, getCodec()));
   }
 

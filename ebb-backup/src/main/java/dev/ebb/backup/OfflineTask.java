@@ -3,6 +3,7 @@ package dev.ebb.backup;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.metadata.Layout;
+import dev.ebb.runtime.eventtime.IngressStall;
 import dev.ebb.runtime.keyed.TaskState;
 import dev.ebb.runtime.operator.BoundedOutput;
 import dev.ebb.runtime.operator.CallGuard;
@@ -47,6 +48,9 @@ final class OfflineTask {
   private boolean mayHaveUnfinishedWork;
   private long nextBlockNumber;
 
+  /** Keeps the time since the backup from counting as idle time. */
+  private List<Input> pendingStall;
+
   /** Creates a task that passes the slices of each finished block to {@code onBlockEnd}. */
   OfflineTask(
       TaskId id,
@@ -62,6 +66,10 @@ final class OfflineTask {
     this.onBlockEnd = onBlockEnd;
     state = new TaskState(store, snapshot.tableNames(), snapshot.stateSchemas());
     timeMs = Math.max(nowMs, snapshot.blockTimeMs());
+    pendingStall =
+        List.of(
+            new Input.IngressStalled(
+                IngressStall.of(IngressStall.Kind.DISCONNECTION, snapshot.blockTimeMs(), timeMs)));
     blocks = new ArrayDeque<>(snapshot.blocks());
     combineBuffers = snapshot.combineBuffers();
     nextBlockNumber = snapshot.nextBlockNumber();
@@ -131,7 +139,8 @@ final class OfflineTask {
     while (!blocks.isEmpty()) {
       runBlock(executor, blocks.remove());
     }
-    processInputs(executor, List.of());
+    processInputs(executor, pendingStall);
+    pendingStall = List.of();
     slices.takeSlices(id, slice -> processInputs(executor, List.of(slice)));
     mayHaveUnfinishedWork = false;
     combineBuffers = executor.takeSnapshot();

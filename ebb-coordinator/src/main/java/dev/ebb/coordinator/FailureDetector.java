@@ -64,10 +64,6 @@ final class FailureDetector implements AutoCloseable {
     boolean hasSentMessage;
     String blockingCall = "";
     long blockedUntilMs;
-
-    /** When the blocking call counts as finished, unless its watchdog reports it again. */
-    long callEndMs;
-
     final List<Cancellable> probes = new ArrayList<>();
 
     Liveness(long warmUpEndMs, long deadlineMs) {
@@ -119,15 +115,6 @@ final class FailureDetector implements AutoCloseable {
     return node != null && node.probeDeadlineMs != Long.MAX_VALUE;
   }
 
-  /** Returns false once a heartbeat is overdue, which is long before the node is fenced. */
-  boolean hasCurrentHeartbeat(Incarnation incarnation) {
-    Liveness node = nodes.get(incarnation);
-    return node != null
-        && !node.isDisconnected
-        && clockMs >= node.callEndMs
-        && clockMs - node.lastMessageMs <= ControlMessage.HEARTBEAT_INTERVAL.toMillis() * 3 / 2;
-  }
-
   void recordMessage(Incarnation incarnation) {
     Liveness node = getLiveness(incarnation);
     node.isDisconnected = false;
@@ -145,7 +132,6 @@ final class FailureDetector implements AutoCloseable {
     Liveness node = getLiveness(incarnation);
     node.blockingCall = call;
     node.blockedUntilMs = clockMs + BLOCKED_REPORT_TIMEOUT_MS;
-    node.callEndMs = clockMs + ControlMessage.HEARTBEAT_INTERVAL.toMillis();
   }
 
   void recordDisconnection(Incarnation incarnation) {

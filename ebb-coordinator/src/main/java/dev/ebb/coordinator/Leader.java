@@ -54,7 +54,6 @@ final class Leader implements AutoCloseable {
   private final Reports reports = new Reports();
   private final FailureDetector detector;
   private final SlowLinkDetector slowLinks;
-  private final InputAvailability inputs;
   private final Sessions sessions;
   private final LogMaintenance logMaintenance;
   private final Recovery recovery;
@@ -92,7 +91,6 @@ final class Leader implements AutoCloseable {
     var fencer = new Fencer(proposer);
     detector = new FailureDetector(loop, network, membership, fencer, previousLeader);
     slowLinks = new SlowLinkDetector(config.latencyLimit());
-    inputs = new InputAvailability(state, reports, detector);
     sessions =
         new Sessions(
             loop,
@@ -101,8 +99,7 @@ final class Leader implements AutoCloseable {
             detector,
             this::recordReport,
             this::recordAbort,
-            this::getFlushInterval,
-            inputs::getUnavailableChains);
+            this::getFlushInterval);
     logMaintenance = new LogMaintenance(loop, network, proposer, state::listLogs);
     recovery = new Recovery(loop, state, proposer, sessions, detector, reports);
     detector.setFailureListener(this::prepareFailover);
@@ -277,7 +274,6 @@ final class Leader implements AutoCloseable {
   }
 
   private void runMaintenance() {
-    inputs.updateChains();
     logMaintenance.reconcile();
     assignTasks();
     scaler.releaseWorkers();

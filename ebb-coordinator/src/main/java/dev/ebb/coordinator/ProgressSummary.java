@@ -4,16 +4,13 @@ import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.control.TaskProgress;
 import dev.ebb.cluster.control.TaskReport;
 import dev.ebb.cluster.metadata.Deployment;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 
@@ -22,18 +19,11 @@ final class ProgressSummary {
   /** A connector reports twice a second. The timeout affects the status only. */
   private static final long SOURCE_TIMEOUT_MS = 5000;
 
-  private static final long MIN_REPORTED_LAG_MS = 60_000;
-
   private record SourceName(String topic, String name) {}
-
-  private record PartitionWatermark(
-      String topic, int partition, long timeMs, long eventTimeMs, boolean isAwaited) {}
-
-  private record Wait(PartitionWatermark watermark, long lagMs) {}
 
   private final Map<SourceName, List<TaskProgress.Source>> sources = new LinkedHashMap<>();
   private final Map<String, List<TaskProgress.StageWatermark>> watermarksByStage = new TreeMap<>();
-  private final Map<Integer, List<PartitionWatermark>> partitionsByReader = new TreeMap<>();
+  private final PartitionWaits partitionWaits = new PartitionWaits();
   private final Set<String> eventTimeTopics = new HashSet<>();
   private final Map<String, ClusterStatus.Output> outputs = new TreeMap<>();
 
@@ -61,23 +51,14 @@ final class ProgressSummary {
       TaskProgress.Tracker tracker = watermark.tracker();
       if (tracker != null) {
         eventTimeTopics.add(firstStageName);
-        addPartition(firstStageName, task.shard(), watermark, tracker);
-      }
-    }
-  }
-
-  private void addPartition(
-      String topic,
-      int partition,
-      TaskProgress.StageWatermark watermark,
-      TaskProgress.Tracker tracker) {
-    long timeMs = watermark.timeMs();
-    if (timeMs > 0) {
-      var added =
-          new PartitionWatermark(
-              topic, partition, timeMs, timeMs + tracker.maxDisorderMs(), watermark.isAwaited());
-      for (int readerIndex : tracker.readerIndexes()) {
-        partitionsByReader.computeIfAbsent(readerIndex, _ -> new ArrayList<>()).add(added);
+        partitionWaits.addPartition(
+            new PartitionWaits.Partition(
+                firstStageName,
+                task.shard(),
+                deployment.chains().get(task.chain()).shardCount(),
+                watermark.timeMs(),
+                watermark.isAwaited(),
+                tracker));
       }
     }
   }
@@ -126,32 +107,8 @@ final class ProgressSummary {
                             .formatted(source.topic(), source.name())));
       }
     }
-    partitionsByReader.values().stream()
-        .flatMap(partitions -> findWait(partitions).stream())
-        .max(Comparator.comparingLong(Wait::lagMs))
-        .map(
-            each ->
-                "windows wait for partition %d of topic '%s', whose watermark %s is %d s behind the latest"
-                    .formatted(
-                        each.watermark.partition,
-                        each.watermark.topic,
-                        Instant.ofEpochMilli(each.watermark.timeMs),
-                        each.lagMs / 1000))
-        .ifPresent(waits::add);
+    waits.addAll(partitionWaits.describeWaits());
     return waits;
-  }
-
-  /**
-   * Returns the wait of one stage for the earliest of its {@code partitions}. It compares event
-   * times, since a watermark trails by its input's {@code maxDisorder} on purpose.
-   */
-  private static Optional<Wait> findWait(List<PartitionWatermark> partitions) {
-    long latestMs = partitions.stream().mapToLong(PartitionWatermark::eventTimeMs).max().orElse(0);
-    return partitions.stream()
-        .filter(PartitionWatermark::isAwaited)
-        .min(Comparator.comparingLong(PartitionWatermark::timeMs))
-        .map(earliest -> new Wait(earliest, latestMs - earliest.eventTimeMs))
-        .filter(wait -> wait.lagMs >= MIN_REPORTED_LAG_MS);
   }
 
   private static ClusterStatus.Source summarizeSource(

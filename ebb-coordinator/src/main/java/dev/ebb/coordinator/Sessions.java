@@ -67,7 +67,6 @@ final class Sessions implements Receiver<ControlMessage>, AutoCloseable {
   private final ClockQuorum clocks = new ClockQuorum();
   private final BiConsumer<Incarnation, Report> onReport;
   private final Supplier<Duration> flushInterval;
-  private final Supplier<List<Integer>> unavailableInputChains;
   private final Consumer<ControlMessage.MigrationAborted> onAbort;
   private final Cancellable timer;
   private final Map<Connection<ControlMessage>, Session> sessions = new LinkedHashMap<>();
@@ -101,8 +100,7 @@ final class Sessions implements Receiver<ControlMessage>, AutoCloseable {
       FailureDetector detector,
       BiConsumer<Incarnation, Report> onReport,
       Consumer<ControlMessage.MigrationAborted> onAbort,
-      Supplier<Duration> flushInterval,
-      Supplier<List<Integer>> unavailableInputChains) {
+      Supplier<Duration> flushInterval) {
     this.loop = loop;
     this.state = state;
     this.proposer = proposer;
@@ -110,7 +108,6 @@ final class Sessions implements Receiver<ControlMessage>, AutoCloseable {
     this.onReport = onReport;
     this.onAbort = onAbort;
     this.flushInterval = flushInterval;
-    this.unavailableInputChains = unavailableInputChains;
     clockRecorder = new ClockRecorder(loop, state, proposer);
     this.timer = loop.schedulePeriodically(IDLE_TIMEOUT, this::closeIdleSessions);
   }
@@ -325,7 +322,6 @@ final class Sessions implements Receiver<ControlMessage>, AutoCloseable {
         state.getPosition(),
         members,
         routes,
-        unavailableInputChains.get(),
         flushInterval.get().toNanos(),
         monotonicMs,
         clocks.findBounds(monotonicMs),

@@ -57,13 +57,60 @@ class ProgressSummaryTest {
     assertThat(summary.describeWaits()).isEmpty();
   }
 
+  @Test
+  void namesTopicWithoutRecordsOnceItHoldsAnotherBack() {
+    addPartition(new TaskId(1, 0), 0, 0, 5);
+    addPartition(new TaskId(1, 1), 0, 0, 5);
+    assertThat(summary.describeWaits()).isEmpty();
+
+    addPartition(new TaskId(0, 0), NOW_MS, 0, 5);
+    addPartition(new TaskId(0, 1), 0, 0, 5);
+    assertThat(summary.describeWaits())
+        .containsExactly(
+            "windows wait for topic 'orders', which has had no record and no connector; write to"
+                + " it, or run 'ebb sources idle orders'");
+  }
+
+  @Test
+  void namesNoTopicWhoseUsedPartitionMayBeDown() {
+    addPartition(new TaskId(0, 0), NOW_MS, 0, 5);
+    addPartition(new TaskId(1, 0), 0, 0, 5);
+
+    assertThat(summary.describeWaits()).isEmpty();
+  }
+
+  @Test
+  void namesPartitionThatWaitsForItsProducers() {
+    var recovery = new TaskProgress.Recovery(2, 9000, 63_000);
+    addTracker(
+        new TaskId(0, 1),
+        NOW_MS,
+        new TaskProgress.Tracker(0, List.of(5), /* hasStarted= */ true, recovery));
+
+    assertThat(summary.describeWaits())
+        .containsExactly(
+            "windows wait up to 63 s for the producers of partition 1 of topic 'clicks' to catch up"
+                + " after a stall; known producers that are behind: 2");
+  }
+
   private void addPartition(
       TaskId task, long eventTimeMs, long maxDisorderMs, Integer... readerIndexes) {
+    addTracker(
+        task,
+        eventTimeMs,
+        new TaskProgress.Tracker(
+            maxDisorderMs,
+            List.of(readerIndexes),
+            /* hasStarted= */ eventTimeMs > 0,
+            /* recovery= */ null));
+  }
+
+  private void addTracker(TaskId task, long eventTimeMs, TaskProgress.Tracker tracker) {
     var watermark =
         new TaskProgress.StageWatermark(
             "time" + task.chain(),
-            eventTimeMs - maxDisorderMs,
-            new TaskProgress.Tracker(maxDisorderMs, List.of(readerIndexes)),
+            eventTimeMs - tracker.maxDisorderMs(),
+            tracker,
             /* isAwaited= */ true);
     var progress = new TaskProgress(List.of(), List.of(watermark), List.of(), List.of(), List.of());
     summary.addTask(

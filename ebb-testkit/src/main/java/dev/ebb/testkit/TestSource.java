@@ -1,7 +1,7 @@
 package dev.ebb.testkit;
 
 import dev.ebb.api.Message;
-import dev.ebb.runtime.operator.SourceReport;
+import dev.ebb.runtime.eventtime.SourceReport;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;

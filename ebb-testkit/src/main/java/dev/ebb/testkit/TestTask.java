@@ -4,13 +4,14 @@ import dev.ebb.api.Message;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.cluster.TaskId;
+import dev.ebb.runtime.eventtime.BatchSender;
+import dev.ebb.runtime.eventtime.SourceReport;
 import dev.ebb.runtime.graph.Topology;
 import dev.ebb.runtime.keyed.TaskState;
 import dev.ebb.runtime.operator.ChainExecutor;
 import dev.ebb.runtime.operator.ChainOutput;
 import dev.ebb.runtime.operator.CounterTable;
 import dev.ebb.runtime.operator.EventTimeTables;
-import dev.ebb.runtime.operator.SourceReport;
 import dev.ebb.runtime.watermark.LinkWatermark;
 import dev.ebb.runtime.watermark.WatermarkReport;
 import dev.ebb.state.StateUnavailableException;
@@ -84,7 +85,9 @@ final class TestTask {
     }
     drainExecutor();
     if (block.sourceReport != null) {
-      executor.offerSourceReport(block.sourceReport);
+      executor.offerSender(block.sourceReport);
+    } else if (!block.messages.isEmpty()) {
+      executor.offerSender(new BatchSender.Producer(/* id= */ 0, block.timeMs));
     }
     block.messages.forEach(executor::offerMessage);
     block.handoffs.forEach(

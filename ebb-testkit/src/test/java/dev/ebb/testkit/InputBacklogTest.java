@@ -13,7 +13,7 @@ import java.time.Duration;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-/** Partition 0 starts an hour behind, and partition 1 is current. */
+/** Partition 0 starts an hour behind, and partition 1 is current. The maximum skew is 5 minutes. */
 class InputBacklogTest {
   private static final OutputTag<Long> LATE = new OutputTag<>("late", Codecs.LONG);
   private static final long HOUR_MS = 3_600_000;
@@ -67,7 +67,8 @@ class InputBacklogTest {
       cluster.stallTasks(1000);
       sendCurrentRecords(1);
     }
-    assertWindowsAreCurrent();
+    // The wait for unknown producers after each stall lasts for two rounds.
+    assertThat(getLatestWindowEndMs()).isGreaterThanOrEqualTo(cluster.timeMs - 4000);
   }
 
   @Test
@@ -112,7 +113,7 @@ class InputBacklogTest {
         pipeline
             .readFrom("in")
             .map("parse", message -> Long.valueOf(Format.TEXT.readValue(message)), Codecs.LONG)
-            .trackEventTime("time", timeMs -> timeMs, Duration.ZERO, Duration.ofSeconds(10))
+            .trackEventTime("time", timeMs -> timeMs, Duration.ZERO, Duration.ofSeconds(10), Duration.ofMinutes(5))
             .keyBy(_ -> 0L, KeyType.LONG)
             .window(Windows.tumbling(Duration.ofSeconds(1)), timeMs -> timeMs)
             .sendLateTo(LATE)

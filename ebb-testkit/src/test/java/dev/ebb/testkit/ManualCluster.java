@@ -9,13 +9,13 @@ import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.metadata.Layout;
 import dev.ebb.cluster.metadata.ShardCounts;
+import dev.ebb.runtime.eventtime.IngressStall;
 import dev.ebb.runtime.graph.Chain;
 import dev.ebb.runtime.graph.Topology;
 import dev.ebb.runtime.keyed.TaskState;
 import dev.ebb.runtime.operator.ChainExecutor;
 import dev.ebb.runtime.operator.ChainOutput;
 import dev.ebb.runtime.operator.CombineBuffer;
-import dev.ebb.runtime.operator.Stall;
 import dev.ebb.runtime.watermark.LinkWatermark;
 import dev.ebb.runtime.watermark.WatermarkReport;
 import dev.ebb.state.StateUnavailableException;
@@ -86,14 +86,8 @@ final class ManualCluster {
 
   /** Lets {@code durationMs} pass without a block, and reports that to each task's next one. */
   void stallTasks(long durationMs) {
+    var stall = IngressStall.of(IngressStall.Kind.PAUSE, timeMs, timeMs + durationMs);
     timeMs += durationMs;
-    var stall =
-        new Stall(
-            durationMs,
-            /* restartsIdleTime= */ true,
-            /* isInputDown= */ false,
-            /* availableChains= */ List.of(),
-            /* hasLostConnections= */ false);
     tasks.values().forEach(task -> task.executor.offerStall(stall));
   }
 

@@ -180,6 +180,7 @@ class WatermarkOrderTest {
   @ValueSource(booleans = {false, true})
   void skipsIdleTasksThatADeployHasLeftAtDifferentWatermarks(boolean removesInput) {
     var cluster = new ManualCluster(SHARD_COUNT, pipeline -> mergeTopics(pipeline, 0, true));
+    cluster.sendTexts(new TaskId(1, 0), List.of("0"));
     cluster.advanceTime(3 * IDLE_TIMEOUT_MS);
     cluster.sendTexts(SOURCE, List.of("100"));
     cluster.advanceTime(IDLE_TIMEOUT_MS * 3 / 4);

@@ -21,6 +21,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class WindowTest {
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration MAX_SKEW = Duration.ofMinutes(5);
   private static final long HOUR_MS = Duration.ofHours(1).toMillis();
   private static final Duration BROADCAST_DELAY = Duration.ofSeconds(1);
   private static final Windows TUMBLING = Windows.tumbling(Duration.ofMillis(100));
@@ -274,7 +275,7 @@ class WindowTest {
 
   private static Stream<Long> trackTimes(Pipeline pipeline) {
     return parseTimes(pipeline)
-        .trackEventTime("time", time -> time, Duration.ofMillis(10), IDLE_TIMEOUT);
+        .trackEventTime("time", time -> time, Duration.ofMillis(10), IDLE_TIMEOUT, MAX_SKEW);
   }
 
   private static Message formatResult(WindowResult<Integer, Integer> result) {

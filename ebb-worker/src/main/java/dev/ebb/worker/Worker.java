@@ -65,7 +65,6 @@ public final class Worker implements AutoCloseable {
   private final MonitoredObjectStore monitoredStore;
   private final CountingObjectStore objectStore;
   private final CrossZoneMeter crossZoneMeter;
-  private final InputProbe inputProbe;
   private final WorkerServices services;
   private final GroupCommit groupCommit;
   private final ReadBarrier readBarrier;
@@ -102,7 +101,6 @@ public final class Worker implements AutoCloseable {
     monitoredStore = new MonitoredObjectStore(environment.objectStore());
     objectStore = new CountingObjectStore(monitoredStore);
     crossZoneMeter = new CrossZoneMeter(network, control);
-    inputProbe = new InputProbe(loop, network, control, this::listRunningTasks);
     services = createServices(environment, versions);
     TaskServices taskServices = services.taskServices();
     groupCommit = taskServices.groupCommit();
@@ -172,7 +170,6 @@ public final class Worker implements AutoCloseable {
     reporting.cancel();
     isolationCheck.cancel();
     watchdog.close();
-    inputProbe.close();
     rollout.close();
     topicService.close();
     readBarrier.close();
@@ -232,7 +229,6 @@ public final class Worker implements AutoCloseable {
                 control.getSelf().getNodeId(),
                 environment.stallsMs(),
                 groupCommit::getSlowestReplica),
-            inputProbe::isInputAvailable,
             this::isIsolated,
             this::addReadyChannel,
             this::requestFlush,
@@ -248,10 +244,6 @@ public final class Worker implements AutoCloseable {
 
   private boolean isIsolated() {
     return isolation.isIsolated();
-  }
-
-  private List<TaskId> listRunningTasks() {
-    return table.listTasks().stream().filter(Task::isRunning).map(Task::getId).toList();
   }
 
   /** A standby has no tasks, and an incarnation never becomes one again. */

@@ -229,21 +229,20 @@ class WatermarkStallTest {
   }
 
   @Test
-  void closesWindowsDuringRecurringFailoversOfIdlePartition() {
+  void waitsForIdlePartitionThroughRecurringFailovers() {
     startClusterWithIdleInputOnlyWorker();
-    int resultCount = 0;
+    long sendTimeMs = cluster.getLoop().getWallTimeMs();
 
     for (int step = 0; step < 8; step++) {
       SimulatedNode owner = cluster.listNodes(node -> ownsTask(node, new TaskId(0, 1))).getFirst();
       owner.stop(Machine::crash);
       owner.start();
       simulation.runFor(Duration.ofSeconds(8));
-      if (step == 0) {
-        resultCount = consumer.listReceived("results", 0).size();
-      }
     }
+    deliverDelayedBatch(1, sendTimeMs);
 
-    assertThat(consumer.listReceived("results", 0)).hasSizeGreaterThan(resultCount + KEY_COUNT);
+    assertWindowsCloseWithin(Duration.ofSeconds(15));
+    assertThat(consumer.listReceived("late", 0)).isEmpty();
   }
 
   @ParameterizedTest(name = "calls of {0} ms")

@@ -76,6 +76,9 @@ class EventTimeIT {
             "backlog",
             "--kafka-config=" + config,
             "--start-time=" + Instant.ofEpochMilli(START_MS))) {
+      waitForStatus("windows wait for topic 'backlog-b', which has had no record");
+      assertThat(readCount("backlog")).isZero();
+      declareIdle("backlog-b");
       waitForCount("backlog", partitionCount * 20_000);
     }
   }
@@ -83,6 +86,7 @@ class EventTimeIT {
   @Test
   void waitsForStoppedConnectorUntilItIsRetired() throws Exception {
     createKafkaTopic("outage", 1);
+    declareIdle("outage-b");
     try (var upstream = createProducer(broker.address());
         var direct = createProducer(ebb.getBootstrapAddress())) {
       sendTimes(upstream, "outage", 0, 0, 1000);
@@ -109,6 +113,7 @@ class EventTimeIT {
 
   @Test
   void ignoresEventTimeYearsAheadAndCountsLateRecords() {
+    declareIdle("future-b");
     try (var producer = createProducer(ebb.getBootstrapAddress())) {
       sendTimes(producer, "future-a", 0, 0, 1000, Duration.ofDays(1000).toMillis());
       await().atMost(Program.TIMEOUT).until(() -> readCount("future") > 0);
@@ -127,6 +132,7 @@ class EventTimeIT {
 
   @Test
   void closesWindowsWhileClockThatJumpedBackKeepsSending() {
+    declareIdle("past-b");
     var offsetMs = new AtomicLong();
     try (var producer = createProducer(ebb.getBootstrapAddress());
         var sender = Executors.newSingleThreadScheduledExecutor()) {
@@ -156,13 +162,21 @@ class EventTimeIT {
 
   private static void waitUntilSourceIsStopped() {
     waitForMetrics("ebb_source_up{source=\"outage\",topic=\"outage-a\"} 0");
+    waitForStatus("source 'outage' of topic 'outage-a', which is stopped");
+  }
+
+  private static void declareIdle(String topic) {
+    ebb.runEbb("sources", "idle", topic, ebb.getUrlOption());
+  }
+
+  private static void waitForStatus(String expectedText) {
     await()
         .atMost(Program.TIMEOUT)
         .pollInterval(Duration.ofSeconds(1))
         .untilAsserted(
             () ->
                 assertThat(ebb.runEbb("status", ebb.getUrlOption()))
-                    .contains("source 'outage' of topic 'outage-a', which is stopped"));
+                    .contains(expectedText));
   }
 
   private static void waitForCount(String name, long expectedCount) {

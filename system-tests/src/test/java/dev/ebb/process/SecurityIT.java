@@ -255,6 +255,7 @@ class SecurityIT {
     "POST, /topic-settings/rejects, admin",
     "POST, /source-heartbeats/telemetry, producer",
     "POST, /retired-sources/telemetry, admin",
+    "POST, /idle-inputs, admin",
     "POST, /replays, admin",
     "POST, /drain, admin",
     "GET, /backup/cluster, admin",

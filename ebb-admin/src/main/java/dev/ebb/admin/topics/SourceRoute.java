@@ -60,6 +60,9 @@ public final class SourceRoute {
     }
   }
 
+  /** An input topic for whose first record no window must wait. */
+  public record IdleInput(String topic) {}
+
   /** A batch without records. Its fields are the query parameters of one that has records. */
   public record Heartbeat(
       String source,
@@ -172,6 +175,12 @@ public final class SourceRoute {
     RpcMessage.Topic topic = TopicRoutes.getInputTopic(client, request.pathSuffix());
     new SourceWriter(client, topic, stored.source, "", 0).storeOffset(stored.offset);
     return Response.createJson(stored);
+  }
+
+  Response declareIdle(Request request) throws IOException {
+    IdleInput input = TopicRoutes.parseBody(request, IdleInput.class);
+    SourceWriter.declareIdle(client, TopicRoutes.getInputTopic(client, input.topic));
+    return Response.createJson(input);
   }
 
   Response retireSource(Request request) throws IOException {

@@ -64,6 +64,7 @@ public final class TopicRoutes {
         createRoute("POST", "/source-heartbeats/*", Right.PRODUCE, sources::appendHeartbeats),
         createRoute("POST", "/source-offsets/*", Right.PRODUCE, sources::storeOffset),
         createRoute("POST", "/retired-sources/*", Right.ADMINISTER, sources::retireSource),
+        createRoute("POST", "/idle-inputs", Right.ADMINISTER, sources::declareIdle),
         createRoute(
             "POST",
             DeadLetterRoutes.REPLAYS_PATH,

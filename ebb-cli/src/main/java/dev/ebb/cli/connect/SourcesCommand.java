@@ -12,8 +12,8 @@ import picocli.CommandLine.Mixin;
 /** {@code ebb sources}. */
 @Command(
     name = "sources",
-    description = "Show the Kafka topics that connectors copy, or retire one.",
-    subcommands = RetireSourceCommand.class)
+    description = "Show the Kafka topics that connectors copy, or stop waiting for an input.",
+    subcommands = {RetireSourceCommand.class, IdleInputCommand.class})
 public final class SourcesCommand implements Callable<Integer> {
   private static final String ROW = "%-20s %-20s %-8s %10s %12s %10s%n";
 

@@ -89,11 +89,6 @@ record PrivateControlPlane(
   }
 
   @Override
-  public List<Integer> findUnavailableInputChains() {
-    return List.of();
-  }
-
-  @Override
   public CompletableFuture<Outcome> submit(Command command) {
     return answerLater(() -> applyCommand(command));
   }

@@ -79,7 +79,6 @@ public sealed interface ControlMessage {
    * no later state.
    *
    * @param position the leader's state
-   * @param unavailableInputChains all source chains of which a task is not known to run
    * @param sendTimeMs by the leader's monotonic clock
    * @param timeBounds null until the leader has the clocks of two nodes
    */
@@ -87,7 +86,6 @@ public sealed interface ControlMessage {
       HistoryPosition position,
       List<Member> members,
       List<Route> routes,
-      List<Integer> unavailableInputChains,
       long flushIntervalNanos,
       long sendTimeMs,
       ClusterClock.@Nullable Bounds timeBounds,

@@ -47,9 +47,6 @@ public interface ControlPlane extends MetadataClient, CatalogClient {
    */
   boolean mayBeLoadingTable(String name);
 
-  /** Returns the source chains that have a task down, or null unless a leader has just answered. */
-  @Nullable List<Integer> findUnavailableInputChains();
-
   /** Reads an ownership record that is no older than the task's route. The future never fails. */
   CompletableFuture<Ownership> describeTask(TaskId task);
 

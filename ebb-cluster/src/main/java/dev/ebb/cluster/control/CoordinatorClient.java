@@ -63,8 +63,6 @@ public final class CoordinatorClient implements ControlPlane, AutoCloseable {
   private final CompletableFuture<View> firstView = new CompletableFuture<>();
   private ClockOffset leaderClock = new ClockOffset();
   private TickSchedule tickSchedule = new TickSchedule(0, 0);
-  private List<Integer> unavailableInputChains = List.of();
-  private long updateTimeMs;
   private long nextRequestId;
   private @Nullable List<String> loadingTables;
   private @Nullable Member self;
@@ -172,14 +170,6 @@ public final class CoordinatorClient implements ControlPlane, AutoCloseable {
   @Override
   public boolean mayBeLoadingTable(String name) {
     return loadingTables == null || loadingTables.contains(name);
-  }
-
-  @Override
-  public @Nullable List<Integer> findUnavailableInputChains() {
-    long ageMs = loop.getNanoTime() / 1_000_000 - updateTimeMs;
-    return ageMs <= 2 * ControlMessage.HEARTBEAT_INTERVAL.toMillis()
-        ? unavailableInputChains
-        : null;
   }
 
   @Override
@@ -384,8 +374,7 @@ public final class CoordinatorClient implements ControlPlane, AutoCloseable {
     if (update.timeBounds() != null) {
       loop.getClusterClock().applyBounds(update.timeBounds());
     }
-    updateTimeMs = loop.getNanoTime() / 1_000_000;
-    unavailableInputChains = update.unavailableInputChains();
+    long updateTimeMs = loop.getNanoTime() / 1_000_000;
     long offsetMs = leaderClock.updateOffsetMs(update.sendTimeMs(), updateTimeMs);
     tickSchedule = new TickSchedule(update.flushIntervalNanos(), offsetMs * 1_000_000);
     boolean haveMembersChanged = false;

@@ -46,6 +46,21 @@ public record TaskProgress(
    * A stage that tracks event time.
    *
    * @param readerIndexes the indexes of the stages whose windows or timers follow its watermark
+   * @param hasStarted whether the partition has had a record or a connector, or may do without
+   * @param recovery null unless the partition waits for producers that it has held back
    */
-  public record Tracker(long maxDisorderMs, List<Integer> readerIndexes) {}
+  public record Tracker(
+      long maxDisorderMs,
+      List<Integer> readerIndexes,
+      boolean hasStarted,
+      @Nullable Recovery recovery) {}
+
+  /**
+   * A partition's wait for its producers.
+   *
+   * @param producerCount the known producers that have not caught up
+   * @param lagMs the age of the oldest record that may be outstanding
+   * @param timeoutMs the time after which it gives up on those that stay silent
+   */
+  public record Recovery(int producerCount, long lagMs, long timeoutMs) {}
 }

@@ -5,7 +5,7 @@ import dev.ebb.api.codec.Bytes;
 import dev.ebb.gateway.batch.BatchEncoder;
 import dev.ebb.gateway.rpc.RpcException.Kind;
 import dev.ebb.gateway.rpc.RpcMessage.Body;
-import dev.ebb.runtime.operator.SourceReport;
+import dev.ebb.runtime.eventtime.SourceReport;
 import dev.ebb.worker.topic.ProduceResult;
 import dev.ebb.worker.topic.ProducerBatch;
 import dev.ebb.worker.topic.RecordFingerprint;
@@ -127,6 +127,15 @@ public final class SourceWriter {
         topic,
         upstreamPartition,
         new SourceBatch(SourceReport.createRetirement(sourceId), Bytes.EMPTY));
+  }
+
+  /** Lets {@code topic} turn idle before its first record. */
+  public static void declareIdle(TopicClient client, RpcMessage.Topic topic) {
+    appendCommand(
+        client,
+        topic,
+        /* partition= */ 0,
+        new SourceBatch(SourceReport.createIdleDeclaration(), Bytes.EMPTY));
   }
 
   /** Logs an operator's {@code command} in the task of a partition. A retry may log it again. */

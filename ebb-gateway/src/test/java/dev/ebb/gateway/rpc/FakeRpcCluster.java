@@ -103,7 +103,6 @@ final class FakeRpcCluster implements AutoCloseable {
             new HistoryPosition("cluster", 1, 1),
             List.of(new Member(descriptor, 1, Member.Status.ACTIVE)),
             List.of(),
-            List.of(),
             0,
             0,
             /* timeBounds= */ null,

@@ -95,14 +95,6 @@ public final class StageGraph {
     return watermarkReaders.get(edge.target().index()) && !edge.isBroadcast();
   }
 
-  /** Returns the indexes of the chains that track event time. */
-  public List<Integer> listEventTimeChains() {
-    return stages.stream()
-        .filter(stage -> stage.operation() instanceof Stage.EventTime)
-        .map(this::getChainIndex)
-        .toList();
-  }
-
   /** Returns the edges that start at a stage of the chain. */
   public List<Edge> listEdgesFrom(int chainIndex) {
     return edges.stream().filter(edge -> getChainIndex(edge.upstream()) == chainIndex).toList();

@@ -8,6 +8,11 @@ import dev.ebb.api.codec.Encoder;
 import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.TaskId;
+import dev.ebb.runtime.eventtime.BatchSender;
+import dev.ebb.runtime.eventtime.BatchTimes;
+import dev.ebb.runtime.eventtime.PartitionUpdate;
+import dev.ebb.runtime.eventtime.SourceReport;
+import dev.ebb.runtime.eventtime.SourceTable;
 import dev.ebb.runtime.graph.Edge;
 import dev.ebb.runtime.graph.Topology;
 import dev.ebb.runtime.keyed.BatchKeys;
@@ -49,8 +54,11 @@ final class ChainContext {
   /** Null unless the chain reads an input topic. */
   final @Nullable SourceTable sources;
 
-  /** Null unless a connector has sent the current batch. */
-  @Nullable SourceReport sourceReport;
+  /** Null unless the current batch has only the records of one connector or producer. */
+  @Nullable BatchSender sender;
+
+  /** Counts the batches that this executor has drained. */
+  long batchNumber;
 
   /** Whether every call is undone, and only serves to find out which state it reads. */
   boolean isSpeculative;
@@ -152,9 +160,13 @@ final class ChainContext {
     return names;
   }
 
+  PartitionUpdate createPartitionUpdate(BatchTimes times) {
+    return new PartitionUpdate(listSources(), sender, times, timeMs);
+  }
+
   void storeSourceReport() {
     if (sources != null && !isSpeculative) {
-      sources.applyReport(sourceReport, timeMs);
+      sources.applyReport(sender instanceof SourceReport report ? report : null, timeMs);
     }
   }
 

@@ -12,6 +12,9 @@ import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.control.Counters;
 import dev.ebb.cluster.control.TaskProgress;
 import dev.ebb.cluster.metadata.Layout;
+import dev.ebb.runtime.eventtime.BatchSender;
+import dev.ebb.runtime.eventtime.IngressStall;
+import dev.ebb.runtime.eventtime.compat.Stall;
 import dev.ebb.runtime.graph.Edge;
 import dev.ebb.runtime.graph.Topology;
 import dev.ebb.runtime.keyed.TaskState;
@@ -61,7 +64,6 @@ public final class ChainExecutor {
   private final IntArrayList pausedIndexes = new IntArrayList();
 
   private boolean isLoaded;
-  private @Nullable Stall unappliedStall;
   private Consumer<String> stageObserver = _ -> {};
 
   public ChainExecutor(
@@ -237,8 +239,13 @@ public final class ChainExecutor {
   }
 
   /** Reports the stall before the block that has just begun. */
-  public void offerStall(Stall stall) {
-    unappliedStall = stall;
+  public void offerStall(IngressStall stall) {
+    watermarks.offerStall(stall);
+  }
+
+  /** Like {@link #offerStall}, for a block of an earlier release. */
+  public void offerLegacyStall(Stall stall) {
+    watermarks.offerLegacyStall(stall);
   }
 
   /** Gives the block that has just begun watermarks. Earlier blocks must have had their records. */
@@ -258,6 +265,7 @@ public final class ChainExecutor {
           combineStages.finishBlock();
           return true;
         });
+    watermarks.finishBlock();
     chain.output.getQueues().forEach(OutputQueue::storeAllChunks);
     if (!chain.isSpeculative) {
       for (Operator operator : operators) {
@@ -273,9 +281,9 @@ public final class ChainExecutor {
     chain.setInputPosition(parent, firstIndex);
   }
 
-  /** Starts a batch whose records, if it has any, all come from the source of {@code report}. */
-  public void offerSourceReport(SourceReport report) {
-    chain.sourceReport = report;
+  /** Starts a batch whose records, if it has any, all come from {@code sender}. */
+  public void offerSender(BatchSender sender) {
+    chain.sender = sender;
     if (prefix != null) {
       prefix.recordNextBatch();
     }
@@ -398,7 +406,8 @@ public final class ChainExecutor {
       }
       if (chain.isSpeculative || !fireTimers(shouldYield)) {
         chain.clearKeys();
-        chain.sourceReport = null;
+        chain.sender = null;
+        chain.batchNumber++;
         return true;
       }
       if (shouldYield.getAsBoolean()) {
@@ -417,11 +426,7 @@ public final class ChainExecutor {
       isLoaded = true;
     }
     chain.output.getQueues().forEach(OutputQueue::releaseRecords);
-    Stall stall = unappliedStall;
-    if (stall != null) {
-      watermarks.forEach(watermark -> watermark.applyStall(stall));
-      unappliedStall = null;
-    }
+    watermarks.applyStall();
   }
 
   /** Runs the operators until no record is in the chain, and returns false if it has yielded. */
@@ -464,6 +469,11 @@ public final class ChainExecutor {
 
   public boolean hasWatermarks() {
     return !watermarks.isEmpty();
+  }
+
+  /** Returns whether it needs {@link #offerStall}, and {@link #offerSender} for each producer. */
+  public boolean tracksProducers() {
+    return watermarks.tracksProducers();
   }
 
   /** Returns the watermarks after the last block, or null while earlier outputs are queued. */
@@ -516,8 +526,8 @@ public final class ChainExecutor {
     return chain.sources == null ? List.of() : chain.sources.describeProgress(nowMs);
   }
 
-  public List<TaskProgress.StageWatermark> describeWatermarks() {
-    return watermarks.describeProgress();
+  public List<TaskProgress.StageWatermark> describeWatermarks(long nowMs) {
+    return watermarks.describeProgress(nowMs);
   }
 
   /** Returns, for each of the chain's stages, a checksum of what it sent in the current block. */

@@ -2,6 +2,8 @@ package dev.ebb.runtime.operator;
 
 import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.cluster.control.TaskProgress;
+import dev.ebb.runtime.eventtime.IngressStall;
+import dev.ebb.runtime.eventtime.compat.Stall;
 import dev.ebb.runtime.graph.Edge;
 import dev.ebb.runtime.graph.StageGraph;
 import dev.ebb.runtime.watermark.LinkWatermark;
@@ -17,6 +19,8 @@ final class ChainWatermarks {
   private final boolean usesHandoffs;
   private final List<StageWatermark> stages = new ArrayList<>();
   private final List<StageWatermark> joins;
+  private final List<PartitionSource> partitionSources = new ArrayList<>();
+  private @Nullable Runnable pendingStall;
 
   /** Sets the watermark of each of {@code operators}, by the rules of the current block. */
   ChainWatermarks(ChainContext chain, Operator[] operators) {
@@ -39,6 +43,9 @@ final class ChainWatermarks {
                 ? new ReplayedStageWatermark(chain, operator, edges)
                 : new StageWatermark(chain, operator, edges, List.copyOf(timerOperators));
         stages.add(operator.watermark);
+        if (operator.watermark.source instanceof PartitionSource source && !chain.isSpeculative) {
+          partitionSources.add(source);
+        }
       }
       if (operator.stage.usesEventTime()) {
         timerOperators.add(operator);
@@ -56,6 +63,33 @@ final class ChainWatermarks {
 
   boolean isEmpty() {
     return stages.isEmpty();
+  }
+
+  boolean tracksProducers() {
+    return !partitionSources.isEmpty();
+  }
+
+  void offerStall(IngressStall stall) {
+    pendingStall = () -> partitionSources.forEach(source -> source.applyStall(stall));
+  }
+
+  void offerLegacyStall(Stall stall) {
+    if (usesHandoffs) {
+      pendingStall =
+          () -> stages.forEach(stage -> ((ReplayedStageWatermark) stage).applyStall(stall));
+    }
+  }
+
+  /** Applies the offered stall once. The watermarks must be loaded. */
+  void applyStall() {
+    if (pendingStall != null) {
+      pendingStall.run();
+      pendingStall = null;
+    }
+  }
+
+  void finishBlock() {
+    partitionSources.forEach(PartitionSource::finishBlock);
   }
 
   void forEach(Consumer<StageWatermark> action) {
@@ -114,7 +148,7 @@ final class ChainWatermarks {
         : Math.min(earliestMs, chain.expiry.getJoinWakeupTimeMs());
   }
 
-  List<TaskProgress.StageWatermark> describeProgress() {
-    return stages.stream().map(StageWatermark::describeProgress).toList();
+  List<TaskProgress.StageWatermark> describeProgress(long nowMs) {
+    return stages.stream().map(stage -> stage.describeProgress(nowMs)).toList();
   }
 }

@@ -1,6 +1,8 @@
 package dev.ebb.runtime.operator;
 
+import dev.ebb.api.EventTimeSettings;
 import dev.ebb.api.Stage;
+import dev.ebb.runtime.eventtime.SourceTable;
 import dev.ebb.runtime.watermark.compat.WatermarkBroadcaster;
 import java.math.BigInteger;
 import java.util.List;
@@ -14,7 +16,8 @@ public final class EventTimeTables {
 
   public static boolean containsTable(String tableName) {
     return tableName.equals(SourceTable.TABLE_NAME)
-        || tableName.startsWith(EventTimeOperator.TABLE_PREFIX)
+        || tableName.equals(InputConfirmation.TABLE_NAME)
+        || tableName.startsWith(EventTimeSource.TABLE_PREFIX)
         || tableName.startsWith(WatermarkMerger.TABLE_PREFIX)
         || tableName.startsWith(WatermarkBroadcaster.TABLE_PREFIX);
   }
@@ -30,8 +33,9 @@ public final class EventTimeTables {
       int oldShardCount,
       int shard,
       int shardCount) {
-    if (tableName.startsWith(WatermarkBroadcaster.TABLE_PREFIX)) {
-      return Optional.empty(); // The new shard has broadcast nothing yet.
+    if (tableName.equals(InputConfirmation.TABLE_NAME)
+        || tableName.startsWith(WatermarkBroadcaster.TABLE_PREFIX)) {
+      return Optional.empty(); // The new shard has had no producer, and has broadcast nothing.
     }
     if (tableName.equals(SourceTable.TABLE_NAME)) {
       return Optional.of(
@@ -40,10 +44,11 @@ public final class EventTimeTables {
     // A key's old and new shards are congruent modulo this number.
     int divisor = BigInteger.valueOf(shardCount).gcd(BigInteger.valueOf(oldShardCount)).intValue();
     List<byte[]> values = selectValues(valuesByOldShard, old -> old % divisor == shard % divisor);
-    if (tableName.startsWith(EventTimeOperator.TABLE_PREFIX)) {
-      List<byte[]> heldValues = selectValues(valuesByOldShard, old -> old % shardCount == shard);
-      return Optional.of(
-          EventTimeOperator.mergeStoredValues(values, heldValues, valuesByOldShard.values()));
+    if (tableName.startsWith(EventTimeSource.TABLE_PREFIX)) {
+      return findSettings(stages, tableName)
+          .map(
+              settings ->
+                  EventTimeSource.mergeStoredValues(values, valuesByOldShard.values(), settings));
     }
     // A stage that only passes a watermark on has closed no window, and starts anew at its inputs.
     boolean isPassedOn =
@@ -53,6 +58,17 @@ public final class EventTimeTables {
                     tableName.equals(WatermarkMerger.TABLE_PREFIX + stage.name())
                         && !stage.usesEventTime());
     return isPassedOn ? Optional.empty() : Optional.of(WatermarkMerger.mergeStoredValues(values));
+  }
+
+  /** Returns nothing if a deploy has removed the table's stage. */
+  private static Optional<EventTimeSettings> findSettings(List<Stage> stages, String tableName) {
+    for (Stage stage : stages) {
+      if (tableName.equals(EventTimeSource.TABLE_PREFIX + stage.name())
+          && stage.operation() instanceof Stage.EventTime eventTime) {
+        return Optional.of(eventTime.settings());
+      }
+    }
+    return Optional.empty();
   }
 
   private static List<byte[]> selectValues(

@@ -4,6 +4,7 @@ import dev.ebb.api.Stage;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
+import dev.ebb.runtime.eventtime.BatchSender;
 import dev.ebb.runtime.graph.Edge;
 import java.util.ArrayList;
 import java.util.List;
@@ -73,7 +74,7 @@ public final class ParsePrefix {
       recordCount += port.decodeBatch(decoder, last.chain::takeInputPosition);
     }
     if (decoder.getRemaining() > 0) {
-      last.chain.sourceReport = SourceReport.CODEC.decode(decoder);
+      last.chain.sender = BatchSender.decodeSender(decoder.readRaw(decoder.getRemaining()));
     }
     last.routeAtNextDrain();
     return recordCount;
@@ -89,8 +90,8 @@ public final class ParsePrefix {
       recordedBatches = null; // Only a handoff may fail for a codec.
       return;
     }
-    if (last.chain.sourceReport != null) {
-      SourceReport.CODEC.encode(last.chain.sourceReport, encoder);
+    if (last.chain.sender != null) {
+      last.chain.sender.encodeSender(encoder);
     }
     previousBatchBytes = encoder.getSize();
     batches.add(encoder.asBytes());

@@ -4,6 +4,7 @@ import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.cluster.TaskId;
+import dev.ebb.runtime.eventtime.compat.Stall;
 import dev.ebb.runtime.graph.Edge;
 import dev.ebb.runtime.graph.Topology;
 import dev.ebb.runtime.keyed.TaskState;
@@ -27,7 +28,7 @@ final class ReplayedStageWatermark extends StageWatermark implements ReplayedCha
   ReplayedStageWatermark(ChainContext chain, Operator operator, List<Edge> outgoingEdges) {
     super(chain, operator, outgoingEdges, /* earlierTimerOperators= */ List.of());
     merger =
-        operator instanceof WatermarkSource
+        operator instanceof EventTimeOperator
             ? null
             : new LegacyWatermarkMerger(this, operator.stage);
     broadcaster = new WatermarkBroadcaster(this, operator.stage, outgoingEdges);
@@ -53,10 +54,9 @@ final class ReplayedStageWatermark extends StageWatermark implements ReplayedCha
     broadcaster.loadLastBroadcast();
   }
 
-  @Override
   void applyStall(Stall stall) {
     if (merger == null) {
-      super.applyStall(stall);
+      ((ReplayedEventTimeSource) source).applyStall(stall);
     } else {
       merger.applyStall(stall.durationMs(), stall.isInputDown(), stall.availableChains());
     }

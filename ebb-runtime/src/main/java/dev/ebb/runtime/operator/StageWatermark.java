@@ -15,7 +15,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.LongUnaryOperator;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The watermark of a stage that uses event time or is a join, or that lies on a path to one. Other
@@ -32,7 +31,7 @@ sealed class StageWatermark permits ReplayedStageWatermark {
   private final int[] linkIndexes;
 
   private final LongUnaryOperator windowLag;
-  private final TaskProgress.@Nullable Tracker tracker;
+  private final List<Integer> readerIndexes;
   private WatermarkRange published = WatermarkRange.of(Watermark.INITIAL);
 
   /**
@@ -51,14 +50,21 @@ sealed class StageWatermark permits ReplayedStageWatermark {
     linkIndexes = outgoingEdges.stream().mapToInt(chain.topology::getLinkIndex).toArray();
     windowLag = WindowLag.createFunction(operator.stage, chain.topology.graph());
     source = createSource(chain, operator, earlierTimerOperators);
-    tracker = describeTracker(operator.stage, chain.topology.graph());
+    readerIndexes =
+        source instanceof EventTimeSource
+            ? listReaders(operator.stage, chain.topology.graph())
+            : List.of();
   }
 
   final long getTimeMs() {
     return current.timeMs();
   }
 
-  TaskProgress.StageWatermark describeProgress() {
+  TaskProgress.StageWatermark describeProgress(long nowMs) {
+    TaskProgress.Tracker tracker =
+        source instanceof EventTimeSource partition
+            ? partition.describeTracker(readerIndexes, nowMs)
+            : null;
     return new TaskProgress.StageWatermark(
         operator.stage.name(), current.timeMs(), tracker, !current.isIdle() && !current.isSkewed());
   }
@@ -70,10 +76,6 @@ sealed class StageWatermark permits ReplayedStageWatermark {
   /** Reads the stored watermark, which a new executor must have before it makes any call. */
   void loadTime() {
     current = source.loadWatermark();
-  }
-
-  void applyStall(Stall stall) {
-    source.applyStall(stall);
   }
 
   void updateTime() {
@@ -136,25 +138,20 @@ sealed class StageWatermark permits ReplayedStageWatermark {
 
   private static WatermarkSource createSource(
       ChainContext chain, Operator operator, List<Operator> earlierTimerOperators) {
-    if (operator instanceof WatermarkSource own) {
-      return own;
+    if (operator instanceof EventTimeOperator eventTime) {
+      return eventTime.createWatermarkSource();
     }
     return operator.stage.isTopic()
         ? new InputConfirmation(chain)
         : new WatermarkMerger(chain, operator.stage, earlierTimerOperators);
   }
 
-  private static TaskProgress.@Nullable Tracker describeTracker(Stage stage, StageGraph graph) {
-    if (!(stage.operation() instanceof Stage.EventTime settings)) {
-      return null;
-    }
+  private static List<Integer> listReaders(Stage stage, StageGraph graph) {
     List<Set<Integer>> originsByStage = WatermarkPaths.listOrigins(graph);
-    return new TaskProgress.Tracker(
-        settings.maxDisorder().toMillis(),
-        graph.getStages().stream()
-            .filter(Stage::usesEventTime)
-            .map(Stage::index)
-            .filter(index -> originsByStage.get(index).contains(stage.index()))
-            .toList());
+    return graph.getStages().stream()
+        .filter(Stage::usesEventTime)
+        .map(Stage::index)
+        .filter(index -> originsByStage.get(index).contains(stage.index()))
+        .toList();
   }
 }

@@ -129,9 +129,6 @@ final class WatermarkMerger implements WatermarkSource {
   }
 
   @Override
-  public void applyStall(Stall stall) {}
-
-  @Override
   public Watermark updateWatermark() {
     Progress previous = progress.get();
     // This runs after each batch of timers, and a repeated merge would change nothing.

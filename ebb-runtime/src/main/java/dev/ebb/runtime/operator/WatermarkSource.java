@@ -8,9 +8,6 @@ interface WatermarkSource {
   /** Returns the watermark that the previous block has left. */
   Watermark loadWatermark();
 
-  /** Keeps {@code stall} from counting as idle time. Call it after {@link #loadWatermark}. */
-  void applyStall(Stall stall);
-
   /** Returns the watermark after the batch so far. Call it when no record is in the chain. */
   Watermark updateWatermark();
 

@@ -32,8 +32,8 @@ public record MergedWatermark(
       long maxLagMs = 0;
       for (Stage stage : stages) {
         if (stage.operation() instanceof Stage.EventTime eventTime) {
-          holdMs = Math.max(holdMs, eventTime.idleTimeout().toMillis());
-          maxLagMs = Math.max(maxLagMs, eventTime.getMaxLag().toMillis());
+          holdMs = Math.max(holdMs, eventTime.settings().idleTimeout().toMillis());
+          maxLagMs = Math.max(maxLagMs, eventTime.settings().getMaxLag().toMillis());
         }
       }
       return new Limits(holdMs, maxLagMs);

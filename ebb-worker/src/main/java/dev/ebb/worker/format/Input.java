@@ -2,7 +2,8 @@ package dev.ebb.worker.format;
 
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.cluster.TaskId;
-import dev.ebb.runtime.operator.Stall;
+import dev.ebb.runtime.eventtime.IngressStall;
+import dev.ebb.runtime.eventtime.compat.Stall;
 import dev.ebb.runtime.watermark.LinkWatermark;
 import dev.ebb.worker.input.BlockCompactor;
 import dev.ebb.worker.topic.ProducerBatch;
@@ -80,7 +81,7 @@ public sealed interface Input {
   /** Starts a block whose batches may be larger than usual, so that more state reads overlap. */
   record BatchLimit(int maxRecordCount) implements Derived {}
 
-  /** Precedes the admitted inputs of the first block after a stall. */
+  /** What earlier releases logged in place of {@link IngressStalled}. */
   record Stalled(Stall stall) implements Derived {}
 
   /** Has a block of an earlier release repeat the task's watermarks. */
@@ -91,4 +92,7 @@ public sealed interface Input {
 
   /** Precedes the admitted inputs. Earlier blocks have all records before these watermarks. */
   record Watermarks(List<LinkWatermark> links) implements Derived {}
+
+  /** Precedes the admitted inputs of each block after a stall. */
+  record IngressStalled(IngressStall stall) implements Derived {}
 }

@@ -59,9 +59,9 @@ public final class BlockCompactor {
       if (input instanceof Input.Produced(ProducerBatch batch, long originTimeMs)) {
         rawBytes += batch.payload().length();
         inputs.add(new Input.Produced(batch.removePayload(), originTimeMs));
-      } else if (input instanceof Input.Stalled
-          || input instanceof Input.Watermarks
-          || input instanceof Input.OutputShare) {
+      } else if (!(input instanceof Input.BatchEnd
+          || input instanceof Input.BatchLimit
+          || input instanceof Input.Parsed)) {
         inputs.add(input);
       }
     }

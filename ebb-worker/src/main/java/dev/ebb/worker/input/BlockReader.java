@@ -4,11 +4,10 @@ import dev.ebb.api.Message;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.DecodingException;
+import dev.ebb.runtime.eventtime.BatchSender;
 import dev.ebb.runtime.operator.ChainExecutor;
 import dev.ebb.runtime.operator.RecordPositions;
 import dev.ebb.runtime.operator.RecordPositions.Origin;
-import dev.ebb.runtime.operator.SourceReport;
-import dev.ebb.runtime.operator.Stall;
 import dev.ebb.worker.format.Block;
 import dev.ebb.worker.format.Input;
 import dev.ebb.worker.topic.BatchDecoder;
@@ -37,8 +36,8 @@ public final class BlockReader {
   private final Decoder handoffs = new Decoder(Bytes.EMPTY);
   private Iterator<Message> messages = Collections.emptyIterator();
 
-  /** Null unless {@link #messages} has further records of a source. */
-  private @Nullable SourceReport sourceReport;
+  /** Null unless {@link #messages} has further records whose sender the chain must know. */
+  private @Nullable BatchSender sender;
 
   /** The occurrences of each content hash among {@link #messages}. Null if they are numbered. */
   private @Nullable Long2IntMap anonymousCounts;
@@ -62,7 +61,9 @@ public final class BlockReader {
   public void beginBlock(ChainExecutor executor) {
     executor.beginBlock(block.number(), block.timeMs());
     for (Input input : block.inputs()) {
-      if (input instanceof Input.Stalled(Stall stall)) {
+      if (input instanceof Input.Stalled(var stall)) {
+        executor.offerLegacyStall(stall);
+      } else if (input instanceof Input.IngressStalled(var stall)) {
         executor.offerStall(stall);
       } else if (input instanceof Input.WatermarkRequest) {
         executor.repeatWatermarks();
@@ -101,8 +102,8 @@ public final class BlockReader {
     int count = 0;
     isAtEnd = false;
     while (count < maxCount) {
-      if (sourceReport != null) {
-        return count > 0 ? count : offerSourceRecords(sourceReport, executor, maxCount);
+      if (sender != null) {
+        return count > 0 ? count : offerSenderRecords(sender, executor, maxCount);
       } else if (messages.hasNext()) {
         offerNextMessage(executor);
         count++;
@@ -132,14 +133,14 @@ public final class BlockReader {
     return count;
   }
 
-  /** A source's records share no batch with others, so their event times count for that source. */
-  private int offerSourceRecords(SourceReport report, ChainExecutor executor, int maxCount) {
-    executor.offerSourceReport(report);
+  /** A sender's records share no batch with others, so their event times count for that sender. */
+  private int offerSenderRecords(BatchSender current, ChainExecutor executor, int maxCount) {
+    executor.offerSender(current);
     int count = 0;
     for (; count < maxCount && messages.hasNext(); count++) {
       offerNextMessage(executor);
     }
-    sourceReport = messages.hasNext() ? report : null;
+    sender = messages.hasNext() ? current : null;
     return count;
   }
 
@@ -207,7 +208,7 @@ public final class BlockReader {
       return discard.ids().size();
     }
     if (content instanceof SourceBatch batch) {
-      sourceReport = batch.report();
+      sender = batch.report();
       payload = batch.records();
     }
     if (payload.length() == 0) {
@@ -219,6 +220,14 @@ public final class BlockReader {
     try {
       List<Message> decoded = batchDecoder.decodeBatch(payload);
       messages = decoded.iterator();
+      if (content == null
+          && executor.tracksProducers()
+          && !decoded.isEmpty()
+          && input instanceof Input.Produced produced) {
+        sender =
+            new BatchSender.Producer(
+                produced.batch().getSenderId(), decoded.getLast().timestampMs());
+      }
       if (decodeObserver != null) {
         decodeObserver.accept(decoded.stream().mapToLong(BlockReader::estimateHeapBytes).sum());
       }

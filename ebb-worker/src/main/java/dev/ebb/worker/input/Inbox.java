@@ -85,8 +85,10 @@ public final class Inbox {
     if (openBlock != null) {
       return openBlock;
     }
-    blockTimeMs = readTimeMs(nowMs);
-    return openAtBlockTime(firstInputs.apply(blockTimeMs));
+    long timeMs = readTimeMs(nowMs);
+    List<Input> inputs = firstInputs.apply(timeMs);
+    blockTimeMs = timeMs;
+    return openAtBlockTime(inputs);
   }
 
   /** Opens a block with {@code inputs} at {@link #getBlockTimeMs}. No block may be open. */

@@ -27,8 +27,6 @@ final class ExecutorBinding {
   private final TaskState state;
   private final CallGuard callGuard;
   private final ChainOutput output;
-
-  private List<Integer> eventTimeChains = List.of();
   private int coreIndex;
   private @Nullable ChainExecutor executor;
 
@@ -61,11 +59,6 @@ final class ExecutorBinding {
     return executor == null ? 0 : executor.getTopology().getVersion();
   }
 
-  /** Returns the chains that track event time, in the version that was bound last. */
-  List<Integer> getEventTimeChains() {
-    return eventTimeChains;
-  }
-
   boolean isRewritingState() {
     return executor != null && executor.isRewritingState();
   }
@@ -87,7 +80,6 @@ final class ExecutorBinding {
   ChainExecutor bindVersion(int version) {
     Topology topology = Objects.requireNonNull(versions.findTopology(version, coreIndex));
     executor = new ChainExecutor(task, topology, state, output, takeSnapshot());
-    eventTimeChains = topology.graph().listEventTimeChains();
     executor.setCallGuard(callGuard);
     executor.setSenderVersions(senders::findTopology);
     combineBuffers = List.of();
@@ -110,7 +102,7 @@ final class ExecutorBinding {
   TaskProgress takeProgress(long nowMs, List<TaskProgress.Output> outputs) {
     return new TaskProgress(
         executor == null ? List.of() : executor.describeSources(nowMs),
-        executor == null ? List.of() : executor.describeWatermarks(),
+        executor == null ? List.of() : executor.describeWatermarks(nowMs),
         outputs,
         executor == null ? List.of() : executor.listCounts(),
         executor == null ? null : executor.findLoadingTables());

@@ -38,14 +38,14 @@ final class Ingress {
    */
   private static final int EARLY_ROUND_COUNT = 6;
 
-  /** No two commits take this long unless a task is down or overloaded. */
-  private static final long BLOCKING_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long BLOCKING_DELAY_NANOS =
+      Duration.ofMillis(StallTracker.MAX_WAIT_MS).toNanos();
 
   private record Request(
       Input.Produced input, long arrivalNanos, Consumer<ProduceResult> callback) {
     /** A connector says itself when its sources are idle. */
     boolean isFromOrdinaryProducer() {
-      return SourcePayload.decode(input.batch()) == null;
+      return input.recordCount() > 0 && input.batch().producerId() >= ProducerBatch.NO_PRODUCER_ID;
     }
   }
 
@@ -59,6 +59,7 @@ final class Ingress {
   private final ProducerTable producers;
   private final Inbox inbox;
   private final Outbox outbox;
+  private final StallTracker stalls;
   private final ArrayDeque<Request> waiting = new ArrayDeque<>();
   private final ArrayDeque<Unprocessed> unprocessed = new ArrayDeque<>();
   private final ArrayDeque<InTransit> inTransit = new ArrayDeque<>();
@@ -67,14 +68,20 @@ final class Ingress {
   private long admittedRecords;
   private long latestTimestampMs;
   private int earlyRoundCount;
-  private boolean hasRefusedProducer;
 
-  Ingress(Task task, TaskServices services, InputPositions positions, Inbox inbox, Outbox outbox) {
+  Ingress(
+      Task task,
+      TaskServices services,
+      InputPositions positions,
+      Inbox inbox,
+      Outbox outbox,
+      StallTracker stalls) {
     this.task = task;
     this.services = services;
     producers = positions.getProducers();
     this.inbox = inbox;
     this.outbox = outbox;
+    this.stalls = stalls;
     creationNanos = services.loop().getNanoTime();
   }
 
@@ -93,12 +100,10 @@ final class Ingress {
   /** Moves each batch on as far as the task's progress allows. */
   void advance() {
     while (!waiting.isEmpty()) {
-      if (task.hasCapacity()
-          && !outbox.blocksIngress()
-          && !task.getTableFlusher().isAwaitingTable()) {
+      if (canAdmitBatch()) {
         admit(waiting.removeFirst());
       } else if (getAgeNanos(waiting.getFirst()) > MAX_WAIT_NANOS) {
-        hasRefusedProducer = hasRefusedProducer || waiting.getFirst().isFromOrdinaryProducer();
+        recordRefusal(waiting.getFirst());
         answer(waiting.removeFirst(), new ProduceResult.Refused());
       } else {
         break;
@@ -129,6 +134,10 @@ final class Ingress {
     }
   }
 
+  boolean canAdmitBatch() {
+    return task.hasCapacity() && !outbox.blocksIngress() && !task.getTableFlusher().isAwaitingTable();
+  }
+
   /** Sends all producers to the next owner, which recognizes the batches that were admitted. */
   void redirectAll() {
     var requests = new ArrayList<Request>();
@@ -142,16 +151,18 @@ final class Ingress {
     duplicates.redirectAll();
   }
 
-  /** Returns whether the task has held an ordinary producer back since the last call. */
-  boolean takeBlockedProducerFlag() {
-    boolean hadRefusedProducer = hasRefusedProducer;
-    hasRefusedProducer = false;
-    return hadRefusedProducer
-        || Stream.concat(
+  /** Returns the ordinary producers that wait for capacity, or have long waited for an answer. */
+  List<Long> listDelayedProducerIds() {
+    Stream<Request> admitted =
+        Stream.concat(
                 inTransit.stream().map(InTransit::request),
                 unprocessed.stream().map(Unprocessed::request))
-            .takeWhile(request -> getAgeNanos(request) > BLOCKING_DELAY_NANOS)
-            .anyMatch(Request::isFromOrdinaryProducer);
+            .takeWhile(request -> getAgeNanos(request) > BLOCKING_DELAY_NANOS);
+    return Stream.concat(admitted, waiting.stream())
+        .filter(Request::isFromOrdinaryProducer)
+        .map(request -> request.input.batch().getSenderId())
+        .distinct()
+        .toList();
   }
 
   /** Returns the records admitted since the last call. */
@@ -175,11 +186,13 @@ final class Ingress {
       verdict = producers.classify(batch, services.batchDecoder());
     } catch (StateUnavailableException _) {
       // The read has started, and the client's retry finds its result.
+      recordRefusal(request);
       request.callback.accept(new ProduceResult.Refused());
       return;
     }
     ProduceResult result = producers.createResult(batch, verdict);
     if (verdict == ProducerTable.Verdict.AFTER_GAP) {
+      recordRefusal(request);
       request.callback.accept(result);
       return;
     }
@@ -197,6 +210,12 @@ final class Ingress {
     if (earlyRoundCount < EARLY_ROUND_COUNT && unprocessed.size() == 1) {
       earlyRoundCount++;
       services.loop().schedule(Duration.ZERO, this::startRoundIfRunning);
+    }
+  }
+
+  private void recordRefusal(Request request) {
+    if (request.isFromOrdinaryProducer()) {
+      stalls.recordRefusal(request.input.batch().getSenderId());
     }
   }
 

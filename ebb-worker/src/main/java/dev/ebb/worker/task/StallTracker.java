@@ -1,139 +1,112 @@
 package dev.ebb.worker.task;
 
-import dev.ebb.runtime.operator.Stall;
-import dev.ebb.worker.format.Input;
-import dev.ebb.worker.output.Outbox;
-import it.unimi.dsi.fastutil.ints.Int2LongArrayMap;
-import it.unimi.dsi.fastutil.ints.Int2LongMap;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
+import dev.ebb.runtime.eventtime.IngressStall;
+import dev.ebb.runtime.eventtime.IngressStall.Kind;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
-import java.util.function.BooleanSupplier;
-import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
-/**
- * Observes what a task's watermarks depend on, but its inputs do not show: when the cluster holds
- * records back, and when another task may have lost a watermark. The next block logs both.
- */
+/** Observes how a task holds its producers back, which its inputs do not show. */
 final class StallTracker {
-  /** A longer wait for a tick, an acknowledgement or capacity is a stall from then on. */
-  private static final long MAX_WAIT_MS = 500;
+  /** A longer wait for a tick, for capacity or for an answer is a stall. */
+  static final long MAX_WAIT_MS = 500;
 
-  /**
-   * The outage of an input is noticed late, so up to this much of it counts twice. A restart of the
-   * idle time would instead let recurring outages keep all windows open.
-   */
-  private static final long MAX_DETECTION_DELAY_MS = 2000;
+  /** Beyond this many refused producers, the next block waits for all. */
+  private static final int MAX_LISTED_PRODUCERS = 1024;
 
-  private final Outbox outbox;
-  private final ExecutorBinding binding;
-  private final IntPredicate isInputAvailable;
-  private final BooleanSupplier isIsolated;
+  private final LongSet refusedProducerIds = new LongLinkedOpenHashSet();
 
-  /** The slices that were unacknowledged at {@link #markTimeMs}. */
-  private final ArrayDeque<Outbox.Mark> marks = new ArrayDeque<>();
+  /** When the task could last admit a batch. */
+  private long availableTimeMs;
 
-  private long markTimeMs;
   private long updateTimeMs;
 
-  /** When the task could last admit an input. It is 0 at first, as a move is a stall too. */
-  private long capacityTimeMs;
+  // The stall that no block has logged yet, if its kind is not null.
+  private @Nullable Kind kind;
+  private long startTimeMs;
+  private long durationMs;
 
-  /** When each chain with event times was last known to take records. */
-  private final Int2LongMap inputTimesMs = new Int2LongArrayMap();
-
-  private final Int2LongMap outageEndTimesMs = new Int2LongArrayMap();
-  private boolean isInputDown;
-
-  /** Until then, the task may not know of an outage, since it has just started or been paused. */
-  private long uncertaintyEndMs;
-
-  private long stalledMs;
-
-  // Producers must find a new owner, and the previous one may have lost its log.
-  private boolean restartsIdleTime = true;
-  private boolean hasLostConnections = true;
-
-  StallTracker(
-      Outbox outbox,
-      ExecutorBinding binding,
-      IntPredicate isInputAvailable,
-      BooleanSupplier isIsolated) {
-    this.outbox = outbox;
-    this.binding = binding;
-    this.isInputAvailable = isInputAvailable;
-    this.isIsolated = isIsolated;
-  }
-
-  /** Notes that the previous owner redirects the producers. */
-  void recordMigration() {
-    hasLostConnections = false;
-  }
-
-  void recordTick(long timeMs, boolean hasCapacity, boolean hasBlockedProducer) {
-    isInputDown = false;
-    for (int chain : binding.getEventTimeChains()) {
-      if (isInputAvailable.test(chain)) {
-        inputTimesMs.put(chain, timeMs);
-      } else {
-        long outageMs = timeMs - inputTimesMs.get(chain);
-        outageEndTimesMs.put(chain, timeMs + Math.clamp(outageMs, 1, MAX_DETECTION_DELAY_MS));
+  /** A task that has had another owner was unavailable since its last block, at the earliest. */
+  void recordStart(long lastBlockTimeMs, long timeMs) {
+    if (updateTimeMs == 0) {
+      updateTimeMs = timeMs;
+      availableTimeMs = timeMs;
+      if (lastBlockTimeMs > 0) {
+        addStall(Kind.DISCONNECTION, lastBlockTimeMs, timeMs - lastBlockTimeMs);
       }
-      isInputDown |= isChainDown(chain, timeMs);
-    }
-    advanceTime(timeMs);
-    restartsIdleTime |= hasBlockedProducer;
-    hasLostConnections |= isIsolated.getAsBoolean();
-    if (hasCapacity) {
-      capacityTimeMs = timeMs;
-    }
-    if (marks.isEmpty()) {
-      marks.addAll(outbox.markUnacknowledged());
-      markTimeMs = timeMs;
     }
   }
 
-  boolean needsBlock() {
-    return hasLostConnections && !isIsolated.getAsBoolean();
+  /** Returns what the next owner must pass to {@link #recordMigration}. */
+  IngressStall createHandover(long lastBlockTimeMs) {
+    recordStart(lastBlockTimeMs, lastBlockTimeMs);
+    return new IngressStall(
+        kind == Kind.DISCONNECTION ? kind : Kind.PAUSE,
+        kind == null ? availableTimeMs : startTimeMs,
+        /* durationMs= */ 0,
+        List.of(),
+        List.copyOf(refusedProducerIds));
   }
 
-  /** Returns the first inputs of a block that opens at {@code timeMs}. */
-  List<Input> takeInputs(long timeMs) {
-    advanceTime(timeMs);
-    var inputs = new ArrayList<Input>();
-    boolean isUncertain = timeMs < uncertaintyEndMs;
-    boolean mayInputBeDown = isInputDown || isUncertain;
-    if (stalledMs > 0 || restartsIdleTime || mayInputBeDown || hasLostConnections) {
-      List<Integer> availableChains =
-          binding.getEventTimeChains().stream()
-              .filter(chain -> !isUncertain && !isChainDown(chain, timeMs))
-              .toList();
-      var stall =
-          new Stall(
-              stalledMs, restartsIdleTime, mayInputBeDown, availableChains, hasLostConnections);
-      inputs.add(new Input.Stalled(stall));
+  /** Replaces {@link #recordStart}, since the previous owner redirects the producers. */
+  void recordMigration(IngressStall handover, long lastBlockTimeMs) {
+    if (lastBlockTimeMs == 0) {
+      return;
     }
-    stalledMs = 0;
-    restartsIdleTime = false;
-    hasLostConnections = false;
-    capacityTimeMs = timeMs;
-    return inputs;
+    availableTimeMs = handover.startTimeMs();
+    updateTimeMs = Math.max(availableTimeMs, lastBlockTimeMs);
+    addStall(handover.kind(), handover.startTimeMs(), 0);
+    refusedProducerIds.addAll(handover.refusedProducerIds());
   }
 
-  private boolean isChainDown(int chain, long timeMs) {
-    return timeMs < outageEndTimesMs.get(chain);
-  }
-
-  private void advanceTime(long timeMs) {
-    if (timeMs - updateTimeMs > MAX_DETECTION_DELAY_MS) {
-      uncertaintyEndMs = timeMs + MAX_WAIT_MS;
+  void recordAvailability(long timeMs, boolean canAdmitBatch, boolean hasDisconnectedClients) {
+    long stalledMs = timeMs - Math.max(updateTimeMs, availableTimeMs + MAX_WAIT_MS);
+    if (stalledMs > 0 || hasDisconnectedClients) {
+      addStall(
+          hasDisconnectedClients ? Kind.DISCONNECTION : Kind.PAUSE,
+          availableTimeMs,
+          Math.max(0, stalledMs));
     }
-    while (!marks.isEmpty() && marks.getFirst().isAcknowledged()) {
-      marks.removeFirst();
-    }
-    long waitStartMs = marks.isEmpty() ? capacityTimeMs : Math.min(capacityTimeMs, markTimeMs);
-    long stallStartMs = isInputDown ? 0 : waitStartMs + MAX_WAIT_MS;
-    stalledMs += Math.max(0, timeMs - Math.max(updateTimeMs, stallStartMs));
     updateTimeMs = timeMs;
+    if (canAdmitBatch && !hasDisconnectedClients) {
+      availableTimeMs = timeMs;
+    }
+  }
+
+  void recordRefusal(long producerId) {
+    boolean isListed = refusedProducerIds.size() < MAX_LISTED_PRODUCERS;
+    if (isListed) {
+      refusedProducerIds.add(producerId);
+    }
+    addStall(isListed ? Kind.BACKPRESSURE : Kind.DISCONNECTION, updateTimeMs - MAX_WAIT_MS, 0);
+  }
+
+  /** A disconnection needs a block at once, since the wait for the producers starts with it. */
+  boolean hasUnloggedDisconnection() {
+    return kind == Kind.DISCONNECTION;
+  }
+
+  /** Returns the stall since the last call, or null if there was none. */
+  @Nullable IngressStall takeStall(List<Long> delayedProducerIds) {
+    if (!delayedProducerIds.isEmpty()) {
+      addStall(Kind.BACKPRESSURE, updateTimeMs - MAX_WAIT_MS, 0);
+    }
+    if (kind == null) {
+      return null;
+    }
+    var stall =
+        new IngressStall(
+            kind, startTimeMs, durationMs, delayedProducerIds, List.copyOf(refusedProducerIds));
+    kind = null;
+    durationMs = 0;
+    refusedProducerIds.clear();
+    return stall;
+  }
+
+  private void addStall(Kind newKind, long newStartTimeMs, long addedMs) {
+    startTimeMs = kind == null ? newStartTimeMs : Math.min(startTimeMs, newStartTimeMs);
+    kind = kind == null || newKind.compareTo(kind) > 0 ? newKind : kind;
+    durationMs += addedMs;
   }
 }

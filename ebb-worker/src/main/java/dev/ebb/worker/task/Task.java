@@ -3,6 +3,7 @@ package dev.ebb.worker.task;
 import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.control.TaskReport;
+import dev.ebb.runtime.eventtime.IngressStall;
 import dev.ebb.runtime.keyed.TaskState;
 import dev.ebb.runtime.operator.BoundedOutput;
 import dev.ebb.runtime.operator.CallGuard;
@@ -52,12 +53,12 @@ public final class Task {
   private final Replay replay;
   private final ExecutorBinding binding;
   private final TaskExecution execution;
-  private final StallTracker stalls;
+  private final StallTracker stalls = new StallTracker();
   private final TaskWatermarks watermarks;
   private List<LogRecord.Checksums> unloggedChecksums = new ArrayList<>();
 
   // What the latest executor has reported. Until one has run a block, they are assumptions.
-  private boolean hasWatermarks = true;
+  private boolean tracksProducers = true;
   private boolean hasQueuedOutputs;
   private boolean hasUnfinishedWork;
 
@@ -86,7 +87,7 @@ public final class Task {
     outputs = new TaskOutputs(id, services, tracer, state, outbox, snapshot);
     effects = new ChangelogRecorder(state, outputs);
     tableFlusher = new TableFlusher(this, services, inbox, outbox);
-    ingress = new Ingress(this, services, positions, inbox, outbox);
+    ingress = new Ingress(this, services, positions, inbox, outbox, stalls);
     callGuard = new CallGuard(services.loop()::runOnLargeStack);
     binding =
         new ExecutorBinding(id, services, state, callGuard, effects, snapshot.combineBuffers());
@@ -94,7 +95,6 @@ public final class Task {
     replay =
         new Replay(id, lifecycle, inbox, positions, outputs, callGuard, this::scheduleExecution);
     execution = new TaskExecution(this, services, state, inbox, outbox, binding);
-    stalls = new StallTracker(outbox, binding, services.isInputAvailable(), services.isIsolated());
     watermarks = new TaskWatermarks(new WatermarkPublisher(outbox, services.loop()::getNanoTime));
     inbox.setFirstInputs(this::takeFirstInputs);
     hasQueuedOutputs = BoundedOutput.hasQueueTable(snapshot.tableNames());
@@ -208,8 +208,8 @@ public final class Task {
     outbox.advanceTime(taskTimeMs);
     backlogLimit.recordTick(outbox.isCongested());
     backlogLimit.recordQueueDelay(next == null ? 0 : taskTimeMs - next.timeMs(), taskTimeMs);
-    if (hasWatermarks) {
-      stalls.recordTick(taskTimeMs, hasCapacity(), ingress.takeBlockedProducerFlag());
+    if (isServing()) {
+      recordAvailability(taskTimeMs);
     }
     if (next != null) {
       if (outbox.blocksProcessing()) {
@@ -275,11 +275,14 @@ public final class Task {
 
   public TransientState getTransientState() {
     return new TransientState(
-        callGuard.listRecordsToSkip(), backlogLimit.getActiveLimit(), outbox.isThrottling());
+        callGuard.listRecordsToSkip(),
+        backlogLimit.getActiveLimit(),
+        outbox.isThrottling(),
+        stalls.createHandover(inbox.getBlockTimeMs()));
   }
 
   public void restoreTransientState(TransientState restored) {
-    stalls.recordMigration();
+    stalls.recordMigration(restored.stall(), inbox.getBlockTimeMs());
     long taskTimeMs = inbox.readTimeMs(services.loop().getWallTimeMs());
     callGuard.addRecordsToSkip(restored.recordsToSkip());
     backlogLimit.adoptLimit(restored.maxQueuedRecords(), taskTimeMs);
@@ -383,7 +386,7 @@ public final class Task {
       return false;
     }
     return execution.needsEmptyBlock(taskTimeMs)
-        || (hasWatermarks && stalls.needsBlock())
+        || (tracksProducers && stalls.hasUnloggedDisconnection())
         || watermarks.needsBlock(taskTimeMs, inbox.getBlockTimeMs(), isSource());
   }
 
@@ -535,7 +538,7 @@ public final class Task {
     ChainExecutor executor = binding.getExecutor();
     int[] actual = executor.getChecksums();
     int outputVersion = executor.getOutputVersion();
-    hasWatermarks = executor.hasWatermarks();
+    tracksProducers = expected != null || executor.tracksProducers();
     hasQueuedOutputs = executor.hasQueuedOutputs();
     hasUnfinishedWork = executor.hasUnfinishedWork();
     if (expected == null) {
@@ -586,12 +589,24 @@ public final class Task {
 
   /** Returns what a block that opens at {@code timeMs} depends on, beside its admitted inputs. */
   private List<Input> takeFirstInputs(long timeMs) {
-    var inputs = new ArrayList<Input>(hasWatermarks ? stalls.takeInputs(timeMs) : List.of());
+    var inputs = new ArrayList<Input>();
+    recordAvailability(timeMs);
+    IngressStall stall =
+        stalls.takeStall(tracksProducers ? ingress.listDelayedProducerIds() : List.of());
+    if (stall != null && tracksProducers) {
+      inputs.add(new Input.IngressStalled(stall));
+    }
     if (!hasUnfinishedWork) {
       inputs.addAll(watermarks.takeInputs(timeMs, getVersion()));
     }
     inputs.addAll(listOutputLimits());
     return inputs;
+  }
+
+  private void recordAvailability(long timeMs) {
+    stalls.recordStart(inbox.getBlockTimeMs(), timeMs);
+    stalls.recordAvailability(
+        timeMs, ingress.canAdmitBatch(), services.isIsolated().getAsBoolean());
   }
 
   private List<Input> listOutputLimits() {

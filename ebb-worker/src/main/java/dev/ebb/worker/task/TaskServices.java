@@ -13,7 +13,6 @@ import java.util.function.Predicate;
 /**
  * What the tasks of one worker share.
  *
- * @param isInputAvailable whether all tasks of a source chain are known to run
  * @param isIsolated whether the worker refuses all clients
  * @param onChannelReady receives a channel when it gets slices to send
  * @param flushRequester sends a request to its target's owner, or loses it
@@ -28,7 +27,6 @@ public record TaskServices(
     BufferLimits limits,
     WorkerMetrics metrics,
     Tracer tracer,
-    IntPredicate isInputAvailable,
     BooleanSupplier isIsolated,
     Consumer<Channel> onChannelReady,
     Consumer<TableFlusher.Request> flushRequester,

@@ -71,6 +71,13 @@ public record ProducerBatch(
         lastRecord);
   }
 
+  /** Returns the producer id, or without one a number for the session. */
+  public long getSenderId() {
+    return producerId == NO_PRODUCER_ID
+        ? Long.MAX_VALUE - Integer.toUnsignedLong(Long.hashCode(sessionId))
+        : producerId;
+  }
+
   /** Returns whether the batch is part of a KafkaJS request. */
   public boolean isFromKafkaJs() {
     return lastRecord.isKafkaJsRequest();

@@ -1,4 +1,4 @@
-package dev.ebb.runtime.operator;
+package dev.ebb.runtime.eventtime;
 
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
@@ -16,11 +16,11 @@ import org.jspecify.annotations.Nullable;
  * The sources that connectors copy into one input partition, from their first report until they are
  * retired.
  */
-final class SourceTable {
-  static final String TABLE_NAME = "sources/";
+public final class SourceTable {
+  public static final String TABLE_NAME = "sources/";
 
   /** A source's latest report, and the latest {@link SourceReport#caughtUpTimeMs} of all. */
-  record Entry(SourceReport report, long reportTimeMs, long caughtUpTimeMs) {
+  public record Entry(SourceReport report, long reportTimeMs, long caughtUpTimeMs) {
     TaskProgress.Source describeProgress(long nowMs) {
       return new TaskProgress.Source(
           report.id(),
@@ -37,12 +37,12 @@ final class SourceTable {
 
   private final TaskValue<List<Entry>> entries;
 
-  SourceTable(TaskState state) {
+  public SourceTable(TaskState state) {
     entries = new TaskValue<>(state, TABLE_NAME, CODEC, List.of());
   }
 
   /** Returns the stored value of {@code shard}, given the {@code values} of all old shards. */
-  static byte[] selectStoredEntries(Collection<byte[]> values, int shard, int shardCount) {
+  public static byte[] selectStoredEntries(Collection<byte[]> values, int shard, int shardCount) {
     return CODEC.toByteArray(
         values.stream()
             .flatMap(value -> CODEC.fromByteArray(value).stream())
@@ -50,22 +50,27 @@ final class SourceTable {
             .toList());
   }
 
-  List<Entry> getEntries() {
+  /** A source may get further records within the millisecond of its {@code caughtUpTimeMs}. */
+  public static long toConfirmedTimeMs(long caughtUpTimeMs) {
+    return Math.max(0, caughtUpTimeMs - 1);
+  }
+
+  public List<Entry> getEntries() {
     return entries.get();
   }
 
-  boolean isLoaded() {
+  public boolean isLoaded() {
     return entries.peek() != null;
   }
 
   /** Reads no state, so it finds no source before the first {@link #getEntries}. */
-  List<TaskProgress.Source> describeProgress(long nowMs) {
+  public List<TaskProgress.Source> describeProgress(long nowMs) {
     List<Entry> loaded = Objects.requireNonNullElse(entries.peek(), List.of());
     return loaded.stream().map(entry -> entry.describeProgress(nowMs)).toList();
   }
 
   /** Loads the table, and stores {@code report}. Repeating the call has no further effect. */
-  void applyReport(@Nullable SourceReport report, long timeMs) {
+  public void applyReport(@Nullable SourceReport report, long timeMs) {
     List<Entry> previous = entries.get();
     if (report == null) {
       return;

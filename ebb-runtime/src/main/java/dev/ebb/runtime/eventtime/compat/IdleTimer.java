@@ -1,10 +1,10 @@
-package dev.ebb.runtime.operator;
+package dev.ebb.runtime.eventtime.compat;
 
 /**
  * How long a partition's ordinary producers have sent nothing. The time adds up in steps of limited
  * length, and without the time of each {@link Stall}.
  */
-record IdleTimer(long idleMs, long lastStepTimeMs) {
+public record IdleTimer(long idleMs, long lastStepTimeMs) {
   static final IdleTimer UNSTARTED = new IdleTimer(0, 0);
 
   private static final int STEP_COUNT = 10;

@@ -1,4 +1,4 @@
-package dev.ebb.runtime.operator;
+package dev.ebb.runtime.eventtime;
 
 /**
  * A current event time amid a backlog, which is either a stray record or the backlog's end. It
@@ -9,7 +9,8 @@ package dev.ebb.runtime.operator;
  * @param checkTimeMs when the current period ends
  * @param requiredTimeMs the event time that the backlog must exceed by then
  */
-record TimeJump(long eventTimeMs, long arrivalTimeMs, long checkTimeMs, long requiredTimeMs) {
+public record TimeJump(
+    long eventTimeMs, long arrivalTimeMs, long checkTimeMs, long requiredTimeMs) {
   private static final long FIRST_PERIOD_MS = 3000;
 
   /**
@@ -32,9 +33,9 @@ record TimeJump(long eventTimeMs, long arrivalTimeMs, long checkTimeMs, long req
     return new TimeJump(Math.max(eventTimeMs, timeMs), arrivalTimeMs, checkTimeMs, requiredTimeMs);
   }
 
-  TimeJump applyStall(Stall stall, long idleTimeoutMs, long nowMs) {
-    long delayedMs = Math.min(checkTimeMs + stall.durationMs(), nowMs + idleTimeoutMs);
-    if (stall.restartsIdleTime()) {
+  TimeJump applyStall(long durationMs, boolean hasBlockedProducer, long idleTimeoutMs, long nowMs) {
+    long delayedMs = Math.min(checkTimeMs + durationMs, nowMs + idleTimeoutMs);
+    if (hasBlockedProducer) {
       delayedMs = Math.max(delayedMs, nowMs + Math.min(FIRST_PERIOD_MS, idleTimeoutMs));
     }
     return new TimeJump(eventTimeMs, arrivalTimeMs, delayedMs, requiredTimeMs);

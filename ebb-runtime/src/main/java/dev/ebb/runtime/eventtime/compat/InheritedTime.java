@@ -1,4 +1,4 @@
-package dev.ebb.runtime.operator;
+package dev.ebb.runtime.eventtime.compat;
 
 import dev.ebb.runtime.watermark.Watermark;
 
@@ -9,7 +9,7 @@ import dev.ebb.runtime.watermark.Watermark;
  * @param holdMs its event time until its first record, or 0 after that
  * @param latestMs its event time at least while it is idle, when a stage may take the latest one
  */
-record InheritedTime(long holdMs, long latestMs, LaggingInputs lagging) {
+public record InheritedTime(long holdMs, long latestMs, LaggingInputs lagging) {
   static final InheritedTime NONE = new InheritedTime(0, 0, LaggingInputs.NONE);
 
   InheritedTime releaseHold() {

@@ -1,4 +1,4 @@
-package dev.ebb.runtime.operator;
+package dev.ebb.runtime.eventtime;
 
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
@@ -22,8 +22,14 @@ public record SourceReport(
     long caughtUpTimeMs,
     long lagRecords,
     long maxTimestampMs,
-    boolean isRetired) {
+    boolean isRetired)
+    implements BatchSender {
   public static final Codec<SourceReport> CODEC = Codecs.ofRecord(SourceReport.class);
+
+  /** Returns a report that names no source, and only lets its input topic turn idle. */
+  public static SourceReport createIdleDeclaration() {
+    return createRetirement(Long.MAX_VALUE);
+  }
 
   public static SourceReport createRetirement(long id) {
     return new SourceReport(id, "", 0, 0, 0, 0, /* isRetired= */ true);

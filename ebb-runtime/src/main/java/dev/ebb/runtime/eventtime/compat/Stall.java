@@ -1,4 +1,4 @@
-package dev.ebb.runtime.operator;
+package dev.ebb.runtime.eventtime.compat;
 
 import java.util.List;
 

@@ -1,6 +1,6 @@
-package dev.ebb.runtime.operator;
+package dev.ebb.runtime.eventtime;
 
-import dev.ebb.api.Stage;
+import dev.ebb.api.EventTimeSettings;
 import dev.ebb.runtime.watermark.Watermark;
 
 /**
@@ -13,7 +13,7 @@ import dev.ebb.runtime.watermark.Watermark;
  * @param startTimeMs when the input last resumed after being idle, or was last current
  * @param startLagMs how far its event time was behind at {@code startTimeMs}
  */
-record EventClock(
+public record EventClock(
     long maxEventTimeMs,
     long advanceTimeMs,
     long activityTimeMs,
@@ -25,28 +25,31 @@ record EventClock(
   private static final double MAX_DRIFT_RATE = 0.01;
 
   /** Returns the clock of an input without records, whose idle time counts from {@code nowMs}. */
-  static EventClock createEmpty(long nowMs) {
+  public static EventClock createEmpty(long nowMs) {
     return new EventClock(0, NEVER, nowMs, nowMs, 0);
   }
 
   /** Returns the clock of an input of which only {@code maxEventTimeMs} is known, or 0. */
-  static EventClock restore(long maxEventTimeMs, long nowMs) {
+  public static EventClock restore(long maxEventTimeMs, long nowMs) {
     return new EventClock(maxEventTimeMs, maxEventTimeMs == 0 ? NEVER : nowMs, nowMs, nowMs, 0);
   }
 
-  boolean hasRecords() {
+  public boolean hasRecords() {
     return advanceTimeMs != NEVER;
   }
 
   /**
-   * Returns false if the input's clock has jumped back, or stood still, by over {@code maxLagMs}.
+   * Returns false if there are no {@code times}, or if the input's clock has jumped back, or stood
+   * still, by over {@code maxLagMs}.
    */
-  boolean isPlausible(long eventTimeMs, long maxLagMs, long nowMs) {
-    return isAdvancedBy(eventTimeMs)
-        || Math.max(maxEventTimeMs - eventTimeMs, nowMs - advanceTimeMs) <= maxLagMs;
+  public boolean isPlausible(BatchTimes times, long maxLagMs, long nowMs) {
+    long eventTimeMs = times.getLatestMs();
+    return !times.isEmpty()
+        && (isAdvancedBy(eventTimeMs)
+            || Math.max(maxEventTimeMs - eventTimeMs, nowMs - advanceTimeMs) <= maxLagMs);
   }
 
-  EventClock addEventTime(long eventTimeMs, boolean wasIdle, long maxLagMs, long nowMs) {
+  public EventClock addEventTime(long eventTimeMs, boolean wasIdle, long maxLagMs, long nowMs) {
     long latestMs = Math.max(maxEventTimeMs, eventTimeMs);
     boolean isStart = wasIdle || !hasRecords() || nowMs - latestMs <= maxLagMs;
     return new EventClock(
@@ -61,7 +64,7 @@ record EventClock(
    * Discounts the lag that the input has added between its last record and one with {@code
    * eventTimeMs}, because the cluster has held it back. A clock that is already skewed stays so.
    */
-  EventClock excludeStall(Stage.EventTime settings, long eventTimeMs, long nowMs) {
+  EventClock excludeStall(EventTimeSettings settings, long eventTimeMs, long nowMs) {
     long lostMs = nowMs - activityTimeMs - Math.max(0, eventTimeMs - maxEventTimeMs);
     return lostMs <= 0 || !hasStartedBehind(settings) || isSkewed(settings)
         ? this
@@ -73,7 +76,7 @@ record EventClock(
             startLagMs + lostMs);
   }
 
-  boolean isBacklog(Stage.EventTime settings) {
+  boolean isBacklog(EventTimeSettings settings) {
     long gainMs = startLagMs - (activityTimeMs - maxEventTimeMs);
     return gainMs > settings.maxDisorder().toMillis() + getMaxDriftMs(activityTimeMs - startTimeMs);
   }
@@ -82,18 +85,18 @@ record EventClock(
     return (long) (MAX_DRIFT_RATE * (double) durationMs);
   }
 
-  Watermark toWatermark(Stage.EventTime settings, boolean isIdle, long caughtUpTimeMs) {
+  public Watermark toWatermark(EventTimeSettings settings, boolean isIdle, long confirmedTimeMs) {
     long timeMs = Math.max(0, maxEventTimeMs - settings.maxDisorder().toMillis());
-    return new Watermark(timeMs, isIdle, isSkewed(settings), caughtUpTimeMs);
+    return new Watermark(timeMs, isIdle, isSkewed(settings), confirmedTimeMs);
   }
 
-  private boolean isSkewed(Stage.EventTime settings) {
-    return hasStartedBehind(settings)
+  private boolean isSkewed(EventTimeSettings settings) {
+    return startLagMs > settings.getMaxAge().toMillis()
         && activityTimeMs - startTimeMs >= settings.idleTimeout().toMillis()
         && !isBacklog(settings);
   }
 
-  private boolean hasStartedBehind(Stage.EventTime settings) {
+  private boolean hasStartedBehind(EventTimeSettings settings) {
     return startLagMs > settings.getMaxLag().toMillis();
   }
 

@@ -1,21 +1,21 @@
-package dev.ebb.runtime.operator;
+package dev.ebb.runtime.eventtime;
 
-import dev.ebb.api.Stage;
+import dev.ebb.api.EventTimeSettings;
 import it.unimi.dsi.fastutil.longs.LongList;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The clock of a partition's ordinary producers. Unlike a connector, they do not say whether they
- * have a backlog, so that is inferred from their event times.
+ * The latest event time of a partition's ordinary producers. Unlike a connector, they do not say
+ * whether they have a backlog, so that is inferred from their event times.
  *
- * @param isStalled whether there has been a {@link Stall} since their last batch
+ * @param isStalled whether there has been a stall since their last batch
  */
-record ProducerClock(EventClock clock, boolean isStalled, @Nullable TimeJump jump) {
-  static ProducerClock of(EventClock clock) {
-    return new ProducerClock(clock, /* isStalled= */ false, null);
+public record PartitionClock(EventClock clock, boolean isStalled, @Nullable TimeJump jump) {
+  public static PartitionClock of(EventClock clock) {
+    return new PartitionClock(clock, /* isStalled= */ false, null);
   }
 
-  long getLatestTimeMs() {
+  public long getLatestTimeMs() {
     return Math.max(clock.maxEventTimeMs(), jump == null ? 0 : jump.eventTimeMs());
   }
 
@@ -24,18 +24,20 @@ record ProducerClock(EventClock clock, boolean isStalled, @Nullable TimeJump jum
     return jump == null ? Long.MAX_VALUE : jump.checkTimeMs();
   }
 
-  ProducerClock applyStall(Stall stall, long idleTimeoutMs, long nowMs) {
+  public PartitionClock applyStall(
+      long durationMs, boolean hasBlockedProducer, long idleTimeoutMs, long nowMs) {
     // Once only current records arrive, a lasting overload must not keep the windows open.
     TimeJump delayed =
         jump != null
                 && clock.activityTimeMs() == Math.max(clock.advanceTimeMs(), jump.arrivalTimeMs())
-            ? jump.applyStall(stall, idleTimeoutMs, nowMs)
+            ? jump.applyStall(durationMs, hasBlockedProducer, idleTimeoutMs, nowMs)
             : jump;
-    return new ProducerClock(clock, /* isStalled= */ true, delayed);
+    return new PartitionClock(clock, /* isStalled= */ true, delayed);
   }
 
   /** Adds the non-empty {@code timesMs} of a batch, in the order of its records. */
-  ProducerClock addBatch(LongList timesMs, boolean wasIdle, Stage.EventTime settings, long nowMs) {
+  public PartitionClock addBatch(
+      LongList timesMs, boolean wasIdle, EventTimeSettings settings, long nowMs) {
     long maxLagMs = settings.getMaxLag().toMillis();
     boolean isStart = wasIdle || !clock.hasRecords();
     long firstMs = Math.max(clock.maxEventTimeMs(), isStart ? timesMs.getLong(0) : 0);
@@ -58,35 +60,35 @@ record ProducerClock(EventClock clock, boolean isStalled, @Nullable TimeJump jum
               .addEventTime(firstMs, wasIdle, maxLagMs, nowMs)
               .addEventTime(backlogMs, /* wasIdle= */ false, maxLagMs, nowMs);
       if (jump != null) {
-        return new ProducerClock(backlog, /* isStalled= */ false, jump.addEventTime(jumpMs));
+        return new PartitionClock(backlog, /* isStalled= */ false, jump.addEventTime(jumpMs));
       }
       if (backlog.isBacklog(settings)) {
         long maxPeriodMs =
             Math.min(settings.idleTimeout().toMillis(), nowMs - backlog.startTimeMs());
-        return new ProducerClock(
+        return new PartitionClock(
             backlog,
             /* isStalled= */ false,
             TimeJump.create(jumpMs, beforeJumpMs, maxPeriodMs, nowMs));
       }
     }
-    return new ProducerClock(
+    return new PartitionClock(
         previous.addEventTime(Math.max(backlogMs, jumpMs), wasIdle, maxLagMs, nowMs),
         /* isStalled= */ false,
         jump);
   }
 
   /** Adopts the jump if its period has ended without a gain of the backlog. */
-  ProducerClock advanceTime(Stage.EventTime settings, long nowMs) {
+  public PartitionClock advanceTime(EventTimeSettings settings, long nowMs) {
     if (jump == null || nowMs < jump.checkTimeMs()) {
       return this;
     }
     long backlogMs = clock.maxEventTimeMs();
     if (backlogMs > jump.requiredTimeMs() && backlogMs < jump.eventTimeMs()) {
-      return new ProducerClock(
+      return new PartitionClock(
           clock, isStalled, jump.startPeriod(backlogMs, settings.idleTimeout().toMillis(), nowMs));
     }
     long maxLagMs = settings.getMaxLag().toMillis();
-    return new ProducerClock(
+    return new PartitionClock(
         clock.addEventTime(jump.eventTimeMs(), /* wasIdle= */ false, maxLagMs, nowMs),
         isStalled,
         null);

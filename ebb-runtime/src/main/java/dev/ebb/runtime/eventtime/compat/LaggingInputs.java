@@ -1,4 +1,4 @@
-package dev.ebb.runtime.operator;
+package dev.ebb.runtime.eventtime.compat;
 
 import dev.ebb.runtime.watermark.Watermark;
 import it.unimi.dsi.fastutil.longs.LongList;

@@ -1,0 +1,34 @@
+package dev.ebb.runtime.eventtime;
+
+import java.util.List;
+
+/**
+ * How a source task has held its producers back since its previous block. A block without one
+ * confirms that the task has taken all that they sent.
+ *
+ * @param startTimeMs the task time up to which no record was held back
+ * @param durationMs the part of the time since the previous block that does not count as available
+ * @param delayedProducerIds the producers that wait for an answer
+ * @param refusedProducerIds the producers that must send a batch again
+ */
+public record IngressStall(
+    Kind kind,
+    long startTimeMs,
+    long durationMs,
+    List<Long> delayedProducerIds,
+    List<Long> refusedProducerIds) {
+  /** Each kind includes the earlier ones. The ordinals are logged. */
+  public enum Kind {
+    /** Only the listed producers were held back. */
+    BACKPRESSURE,
+    /** The task took no records, or it has migrated. */
+    PAUSE,
+    /** Producers must find the task again, and may first wait for their request timeouts. */
+    DISCONNECTION
+  }
+
+  /** Returns a stall that has lasted from {@code startTimeMs} to {@code endTimeMs}. */
+  public static IngressStall of(Kind kind, long startTimeMs, long endTimeMs) {
+    return new IngressStall(kind, startTimeMs, endTimeMs - startTimeMs, List.of(), List.of());
+  }
+}

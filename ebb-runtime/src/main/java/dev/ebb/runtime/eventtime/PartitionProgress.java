@@ -1,0 +1,93 @@
+package dev.ebb.runtime.eventtime;
+
+import dev.ebb.api.EventTimeSettings;
+import dev.ebb.runtime.watermark.MergedWatermark;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * The stored form of a {@link PartitionWatermark}.
+ *
+ * @param activityMs the available time of the producers' last plausible batch
+ * @param oldShardClocks see {@link OldShardClocks}
+ * @param skippedSinceMs the task time at which the producers turned idle or skewed, or 0
+ * @param hasStarted whether the partition has had a batch, a connector or an operator's command
+ */
+public record PartitionProgress(
+    PartitionClock clock,
+    ProducerTracker.State producers,
+    long activityMs,
+    Map<Long, Long> oldShardClocks,
+    Map<Long, EventClock> clocksBySource,
+    MergedWatermark merged,
+    long skippedSinceMs,
+    boolean hasStarted) {
+  public static final PartitionProgress INITIAL =
+      new PartitionProgress(
+          PartitionClock.of(EventClock.createEmpty(0)),
+          ProducerTracker.State.INITIAL,
+          /* activityMs= */ 0,
+          /* oldShardClocks= */ Map.of(),
+          /* clocksBySource= */ Map.of(),
+          MergedWatermark.INITIAL,
+          /* skippedSinceMs= */ 0,
+          /* hasStarted= */ false);
+
+  /**
+   * Returns the progress of a new shard that takes keys from {@code predecessors}, and may take a
+   * source from any of {@code all} old shards.
+   */
+  public static PartitionProgress mergeShards(
+      List<PartitionProgress> predecessors,
+      List<PartitionProgress> all,
+      EventTimeSettings settings) {
+    List<PartitionProgress> used =
+        predecessors.stream().filter(old -> old.clock.clock().hasRecords()).toList();
+    PartitionClock latest =
+        used.stream()
+            .map(PartitionProgress::clock)
+            .max(Comparator.comparingLong(PartitionClock::getLatestTimeMs))
+            .orElse(INITIAL.clock);
+    long disorderMs = settings.maxDisorder().toMillis();
+    long latestLagMs = latest.clock().advanceTimeMs() - latest.getLatestTimeMs();
+    long earliestMs = latest.getLatestTimeMs();
+    var oldShardClocks = new TreeMap<Long, Long>();
+    for (PartitionProgress old : used) {
+      for (long timeMs : old.listAwaitedTimesMs(settings)) {
+        earliestMs = Math.min(earliestMs, timeMs);
+        long extraLagMs = old.clock.clock().activityTimeMs() - timeMs - latestLagMs;
+        if (Math.min(extraLagMs, latest.getLatestTimeMs() - timeMs)
+            > disorderMs + OldShardClocks.MIN_LAG_MS) {
+          oldShardClocks.put(timeMs, 0L);
+        }
+      }
+    }
+    var clocksBySource = new TreeMap<Long, EventClock>();
+    all.forEach(old -> clocksBySource.putAll(old.clocksBySource));
+    return new PartitionProgress(
+        latest,
+        ProducerTracker.State.createHolding(earliestMs),
+        /* activityMs= */ 0,
+        oldShardClocks,
+        clocksBySource,
+        MergedWatermark.INITIAL,
+        /* skippedSinceMs= */ 0,
+        all.stream().anyMatch(PartitionProgress::hasStarted));
+  }
+
+  /** Returns the event times of the producers' clocks for which the stages wait. */
+  private List<Long> listAwaitedTimesMs(EventTimeSettings settings) {
+    if (skippedSinceMs != 0) {
+      return List.of();
+    }
+    var timesMs = new ArrayList<>(oldShardClocks.keySet());
+    timesMs.add(clock.clock().maxEventTimeMs());
+    if (clocksBySource.isEmpty()) {
+      timesMs.add(merged.current().timeMs() + settings.maxDisorder().toMillis());
+    }
+    return timesMs;
+  }
+}

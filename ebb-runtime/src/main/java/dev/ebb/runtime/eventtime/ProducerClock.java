@@ -1,0 +1,185 @@
+package dev.ebb.runtime.eventtime;
+
+import dev.ebb.api.EventTimeSettings;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The event times of one producer in one partition. A <em>lag</em> is the age of a batch's latest
+ * event time on arrival. The times of batches and the deadlines are {@linkplain ProducerTracker
+ * available time}.
+ *
+ * @param advanceMs when a batch last raised {@code eventTimeMs} as a correct clock would
+ * @param holdEndMs until when the watermark waits for it because its records arrive with a lag
+ * @param recovery null unless a stall may have left it with a backlog
+ */
+record ProducerClock(
+    long eventTimeMs,
+    long minLagMs,
+    long firstBatchMs,
+    long lastBatchMs,
+    long advanceMs,
+    long holdEndMs,
+    @Nullable Recovery recovery) {
+  /** A producer with a backlog sends its next batch within this time. */
+  static final long MAX_BATCH_INTERVAL_MS = 2000;
+
+  /** Covers a producer's linger time and a flush interval. */
+  private static final long MAX_CURRENT_LAG_MS = 500;
+
+  private static final long MIN_RETENTION_MS = 60_000;
+  private static final long MAX_ACTIVE_SILENCE_MS = 600_000;
+
+  /** Less than this is jitter. */
+  private static final long MIN_GAIN_MS = 100;
+
+  private static final long NEVER = Long.MIN_VALUE / 2;
+
+  /**
+   * A batch on its arrival.
+   *
+   * @param partitionTimeMs the latest event time of all producers
+   */
+  record Arrival(long eventTimeMs, long partitionTimeMs, long nowMs, long availableMs) {
+    long getLagMs() {
+      return nowMs - eventTimeMs;
+    }
+
+    long getDistanceMs() {
+      return partitionTimeMs - eventTimeMs;
+    }
+  }
+
+  /**
+   * The wait for a producer's backlog.
+   *
+   * @param sendTimeMs the producer has delivered what it sent up to this task time
+   * @param lagMs the lag at its last gain on the task's time
+   */
+  record Recovery(long sendTimeMs, long lagMs, long endMs) {}
+
+  /** A first batch holds nothing back, so that a stream of short-lived producers does not. */
+  static ProducerClock create(Arrival batch, EventTimeSettings settings) {
+    long timeMs = batch.availableMs;
+    long advanceMs = batch.getDistanceMs() <= settings.getMaxAge().toMillis() ? timeMs : NEVER;
+    return new ProducerClock(
+        batch.eventTimeMs, batch.getLagMs(), timeMs, timeMs, advanceMs, /* holdEndMs= */ 0, null);
+  }
+
+  /** Returns until when it counts as active: the longer it has sent, the longer it may pause. */
+  long getActiveEndMs() {
+    long lifetimeMs = lastBatchMs - firstBatchMs;
+    return lifetimeMs == 0
+        ? lastBatchMs
+        : lastBatchMs + Math.clamp(2 * lifetimeMs, MAX_BATCH_INTERVAL_MS, MAX_ACTIVE_SILENCE_MS);
+  }
+
+  /** Returns until when it holds the partition back. */
+  long getWaitEndMs() {
+    return recovery == null ? holdEndMs : Math.max(holdEndMs, recovery.endMs);
+  }
+
+  /** Returns until when it is active or awaited. */
+  long getUseEndMs() {
+    return Math.max(getActiveEndMs(), getWaitEndMs());
+  }
+
+  long getExpiryMs() {
+    return Math.max(getUseEndMs(), lastBatchMs + MIN_RETENTION_MS);
+  }
+
+  /** Returns the first deadline after {@code availableMs}, or the largest long. */
+  long findNextDeadlineMs(long availableMs) {
+    Recovery pending = findRecovery(availableMs);
+    return Math.min(
+        holdEndMs > availableMs ? holdEndMs : Long.MAX_VALUE,
+        pending == null ? Long.MAX_VALUE : pending.endMs);
+  }
+
+  @Nullable Recovery findRecovery(long availableMs) {
+    return recovery != null && availableMs < recovery.endMs ? recovery : null;
+  }
+
+  Hold getHold(EventTimeSettings settings, long availableMs) {
+    if (availableMs >= getWaitEndMs()) {
+      return Hold.NONE;
+    }
+    Recovery pending = findRecovery(availableMs);
+    return new Hold(
+        hasWrongClock(settings) ? Hold.NO_LIMIT : eventTimeMs,
+        pending == null ? Hold.NO_LIMIT : pending.sendTimeMs);
+  }
+
+  /** Waits at least until {@code endMs} for what the producer has sent since {@code sendTimeMs}. */
+  ProducerClock startRecovery(long sendTimeMs, long endMs, long availableMs) {
+    Recovery pending = findRecovery(availableMs);
+    var started =
+        new Recovery(
+            pending == null ? sendTimeMs : pending.sendTimeMs,
+            Long.MAX_VALUE,
+            pending == null ? endMs : Math.max(endMs, pending.endMs));
+    return new ProducerClock(
+        eventTimeMs, minLagMs, firstBatchMs, lastBatchMs, advanceMs, holdEndMs, started);
+  }
+
+  ProducerClock addBatch(Arrival batch, EventTimeSettings settings) {
+    boolean isAdvance = isAdvancedBy(batch, settings);
+    return new ProducerClock(
+        Math.max(eventTimeMs, batch.eventTimeMs),
+        hasWrongClock(settings) ? batch.getLagMs() : Math.min(minLagMs, batch.getLagMs()),
+        firstBatchMs,
+        batch.availableMs,
+        isAdvance ? batch.availableMs : advanceMs,
+        isAdvance ? batch.availableMs + selectHoldMs(batch, settings) : holdEndMs,
+        continueRecovery(batch));
+  }
+
+  /** A clock is correct if it is near the others or the task's, or gains as a backlog does. */
+  boolean isAdvancedBy(Arrival batch, EventTimeSettings settings) {
+    long minGainMs = settings.maxDisorder().toMillis() + MAX_BATCH_INTERVAL_MS;
+    return batch.eventTimeMs > eventTimeMs
+        && (Math.min(minLagMs, batch.getDistanceMs()) <= settings.getMaxAge().toMillis()
+            || minLagMs - batch.getLagMs() > minGainMs);
+  }
+
+  private boolean hasWrongClock(EventTimeSettings settings) {
+    return lastBatchMs - advanceMs > settings.getMaxLag().toMillis();
+  }
+
+  /**
+   * Returns how long the watermark waits for the batch after {@code batch}. It need not wait for a
+   * current producer, since it never passes the task's time less the maximum disorder.
+   */
+  private long selectHoldMs(Arrival batch, EventTimeSettings settings) {
+    long disorderMs = settings.maxDisorder().toMillis();
+    if (batch.getLagMs() <= Math.max(MAX_CURRENT_LAG_MS, disorderMs / 2)) {
+      return 0;
+    }
+    boolean isBehindOthers = batch.getDistanceMs() > disorderMs + MAX_CURRENT_LAG_MS;
+    long holdMs = isBehindOthers ? 2 * (batch.availableMs - firstBatchMs) : 0;
+    return Math.min(Math.max(holdMs, MAX_BATCH_INTERVAL_MS), settings.idleTimeout().toMillis());
+  }
+
+  /**
+   * A batch that is not current may come from a connection that the producer has closed since, so
+   * it leaves the time for a reconnect.
+   */
+  private @Nullable Recovery continueRecovery(Arrival batch) {
+    Recovery pending = findRecovery(batch.availableMs);
+    long lagMs = batch.getLagMs();
+    if (pending == null || lagMs <= MAX_CURRENT_LAG_MS) {
+      return null;
+    }
+    long sendTimeMs =
+        batch.eventTimeMs > eventTimeMs
+            ? batch.eventTimeMs + minLagMs
+            : pending.sendTimeMs + (batch.availableMs - lastBatchMs);
+    boolean hasGained = pending.lagMs - lagMs >= MIN_GAIN_MS;
+    return new Recovery(
+        Math.min(sendTimeMs, batch.nowMs),
+        hasGained ? lagMs : pending.lagMs,
+        Math.clamp(
+            pending.endMs,
+            batch.availableMs + (hasGained ? MAX_BATCH_INTERVAL_MS : 0),
+            batch.availableMs + ProducerTracker.MAX_BACKOFF_MS));
+  }
+}

@@ -1,0 +1,271 @@
+package dev.ebb.runtime.eventtime;
+
+import dev.ebb.api.EventTimeSettings;
+import dev.ebb.cluster.control.TaskProgress;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which records a partition's producers may still have to deliver. After a stall, it waits
+ * for each active producer until that has caught up, and for a while for producers that it does not
+ * know.
+ *
+ * <p>Every timeout counts <em>available time</em>: the task's time without its stalls.
+ */
+public final class ProducerTracker {
+  /** Exceeds librdkafka's default {@code reconnect.backoff.max.ms} by a metadata refresh. */
+  static final long MAX_BACKOFF_MS = 12_000;
+
+  static final int MAX_PRODUCER_COUNT = 512;
+
+  /** librdkafka's default {@code socket.timeout.ms}, for which it waits for a silent worker. */
+  private static final long MAX_REQUEST_TIMEOUT_MS = 60_000;
+
+  private static final long RECONNECT_TIMEOUT_MS = MAX_REQUEST_TIMEOUT_MS + MAX_BACKOFF_MS;
+
+  /**
+   * A producer that one partition has held back may have a backlog for others, which have seen no
+   * stall. It gets this long to reach them.
+   */
+  private static final long MAX_PARTITION_SPREAD_MS = 1000;
+
+  /** Rounding their deadlines bounds the number of holds. */
+  private static final long DEADLINE_STEP_MS = 250;
+
+  private static final long UNSTARTED = -1;
+
+  /**
+   * The stored form.
+   *
+   * @param offsetMs the task's time less the available time, which starts at 0 in the first block
+   * @param overflowEndMs until when a producer that did not fit into {@code clocksById} may be
+   *     active
+   */
+  public record State(
+      long offsetMs,
+      long overflowEndMs,
+      Map<Long, ProducerClock> clocksById,
+      Map<Long, Hold> holdsByEndMs) {
+    public static final State INITIAL = new State(UNSTARTED, 0, Map.of(), Map.of());
+
+    /** Returns a state that stays at {@code eventTimeMs} while its producers reconnect. */
+    static State createHolding(long eventTimeMs) {
+      return new State(
+          UNSTARTED, 0, Map.of(), Map.of(MAX_BACKOFF_MS, new Hold(eventTimeMs, Hold.NO_LIMIT)));
+    }
+  }
+
+  private final EventTimeSettings settings;
+  private final NavigableMap<Long, ProducerClock> clocksById;
+
+  /** The waits that belong to no producer. */
+  private final NavigableMap<Long, Hold> holdsByEndMs;
+
+  private long offsetMs;
+  private long overflowEndMs;
+  private long nowMs;
+  private boolean isStarting;
+
+  public ProducerTracker(EventTimeSettings settings, State state, long nowMs) {
+    this.settings = settings;
+    this.nowMs = nowMs;
+    clocksById = new TreeMap<>(state.clocksById);
+    holdsByEndMs = new TreeMap<>(state.holdsByEndMs);
+    offsetMs = state.offsetMs == UNSTARTED ? nowMs : state.offsetMs;
+    overflowEndMs = state.overflowEndMs;
+    isStarting = state.offsetMs == UNSTARTED;
+  }
+
+  /** Ends a block: forgets what has expired, and returns the rest. */
+  public State takeSnapshot() {
+    isStarting = false;
+    long availableMs = getAvailableMs();
+    clocksById.values().removeIf(clock -> availableMs >= clock.getExpiryMs());
+    holdsByEndMs.headMap(availableMs, /* inclusive= */ true).clear();
+    return new State(
+        offsetMs,
+        overflowEndMs,
+        new LinkedHashMap<>(clocksById),
+        new LinkedHashMap<>(holdsByEndMs));
+  }
+
+  public void advanceTime(long timeMs) {
+    nowMs = timeMs;
+  }
+
+  long getAvailableMs() {
+    return nowMs - offsetMs;
+  }
+
+  /** Returns the task time at which {@code availableMs} is reached, if nothing stalls. */
+  long toTaskTimeMs(long availableMs) {
+    return availableMs == Long.MAX_VALUE ? Long.MAX_VALUE : availableMs + offsetMs;
+  }
+
+  /** Call it first in its block. {@code partitionTimeMs} is the latest event time so far. */
+  public void applyStall(IngressStall stall, long partitionTimeMs) {
+    offsetMs += isStarting ? 0 : stall.durationMs();
+    var hold = new Hold(partitionTimeMs, stall.startTimeMs());
+    switch (stall.kind()) {
+      case BACKPRESSURE -> {}
+      case PAUSE -> waitAfterPause(stall, hold);
+      case DISCONNECTION -> waitAfterDisconnection(hold);
+    }
+    stall
+        .delayedProducerIds()
+        .forEach(id -> waitForProducer(id, hold, ProducerClock.MAX_BATCH_INTERVAL_MS));
+    stall.refusedProducerIds().forEach(id -> waitForProducer(id, hold, MAX_BACKOFF_MS));
+  }
+
+  /**
+   * Adds a batch whose latest event time is {@code eventTimeMs}, and returns whether that has
+   * advanced a correct clock.
+   */
+  public boolean addBatch(long producerId, long eventTimeMs, long partitionTimeMs) {
+    long availableMs = getAvailableMs();
+    var batch = new ProducerClock.Arrival(eventTimeMs, partitionTimeMs, nowMs, availableMs);
+    ProducerClock previous = clocksById.get(producerId);
+    if (previous == null) {
+      evictIfFull();
+      clocksById.put(producerId, ProducerClock.create(batch, settings));
+      return false;
+    }
+    if (previous.findRecovery(availableMs) != null) {
+      Hold hold = previous.getHold(settings, availableMs);
+      addHold(hold, Math.min(MAX_PARTITION_SPREAD_MS, nowMs - hold.sendTimeMs()));
+    }
+    clocksById.put(producerId, previous.addBatch(batch, settings));
+    return previous.isAdvancedBy(batch, settings);
+  }
+
+  public Hold getHold() {
+    long availableMs = getAvailableMs();
+    Hold merged = mergeAnonymousHolds();
+    for (ProducerClock clock : clocksById.values()) {
+      merged = merged.mergeHold(clock.getHold(settings, availableMs));
+    }
+    return merged;
+  }
+
+  /** Describes the wait after a stall at the task time {@code timeMs}, if there is one. */
+  TaskProgress.@Nullable Recovery describeRecovery(long timeMs) {
+    long sendTimeMs = getHold().sendTimeMs();
+    if (sendTimeMs == Hold.NO_LIMIT) {
+      return null;
+    }
+    List<ProducerClock.Recovery> recoveries = listRecoveries();
+    long endMs =
+        recoveries.stream()
+            .mapToLong(ProducerClock.Recovery::endMs)
+            .reduce(holdsByEndMs.isEmpty() ? 0 : holdsByEndMs.lastKey(), Math::max);
+    return new TaskProgress.Recovery(
+        recoveries.size(), timeMs - sendTimeMs, Math.max(0, toTaskTimeMs(endMs) - timeMs));
+  }
+
+  /**
+   * Returns the task time of the next deadline. The end of all activity is one too: a failover
+   * counts as a stall from the last block on, and must not wait for producers that ended long ago.
+   */
+  public long getUpdateTimeMs() {
+    long availableMs = getAvailableMs();
+    Long holdEndMs = holdsByEndMs.higherKey(availableMs);
+    long deadlineMs = holdEndMs == null ? Long.MAX_VALUE : holdEndMs;
+    long activeEndMs = overflowEndMs;
+    for (ProducerClock clock : clocksById.values()) {
+      deadlineMs = Math.min(deadlineMs, clock.findNextDeadlineMs(availableMs));
+      activeEndMs = Math.max(activeEndMs, clock.getActiveEndMs());
+    }
+    return toTaskTimeMs(activeEndMs > availableMs ? Math.min(deadlineMs, activeEndMs) : deadlineMs);
+  }
+
+  /** Clients and TCP double their backoffs, so the next attempt follows within twice the pause. */
+  private void waitAfterPause(IngressStall stall, Hold hold) {
+    long availableMs = getAvailableMs();
+    long backoffMs =
+        stall.durationMs() == 0
+            ? 0
+            : Math.min(2 * (nowMs - stall.startTimeMs()), RECONNECT_TIMEOUT_MS);
+    long maxSilenceMs = Math.max(settings.idleTimeout().toMillis(), MAX_BACKOFF_MS);
+    long endMs = availableMs + ProducerClock.MAX_BATCH_INTERVAL_MS + backoffMs;
+    // Pauses can recur for as long as an overload lasts, so they wait for no idle producer.
+    clocksById.replaceAll(
+        (_, clock) ->
+            availableMs < Math.min(clock.getActiveEndMs(), clock.lastBatchMs() + maxSilenceMs)
+                ? clock.startRecovery(hold.sendTimeMs(), endMs, availableMs)
+                : clock);
+    addHold(hold, availableMs < overflowEndMs ? backoffMs : Math.min(backoffMs, MAX_BACKOFF_MS));
+  }
+
+  /** All waits start again, since their producers may have reached only the previous owner. */
+  private void waitAfterDisconnection(Hold stallHold) {
+    long availableMs = getAvailableMs();
+    Hold hold = stallHold.mergeHold(mergeAnonymousHolds());
+    clocksById.replaceAll(
+        (_, clock) ->
+            availableMs < clock.getUseEndMs()
+                ? clock.startRecovery(
+                    stallHold.sendTimeMs(), availableMs + RECONNECT_TIMEOUT_MS, availableMs)
+                : clock);
+    addHold(hold, availableMs < overflowEndMs ? RECONNECT_TIMEOUT_MS : MAX_BACKOFF_MS);
+    if (listRecoveries().isEmpty()) {
+      // No producer's return will show that the clients have given up on the previous owner.
+      addHold(
+          new Hold(Hold.NO_LIMIT, hold.sendTimeMs()),
+          Math.clamp(settings.idleTimeout().toMillis(), MAX_BACKOFF_MS, MAX_REQUEST_TIMEOUT_MS));
+    }
+  }
+
+  private void waitForProducer(long id, Hold hold, long timeoutMs) {
+    long availableMs = getAvailableMs();
+    ProducerClock clock = clocksById.get(id);
+    if (clock == null) {
+      addHold(hold, timeoutMs);
+    } else {
+      clocksById.put(
+          id, clock.startRecovery(hold.sendTimeMs(), availableMs + timeoutMs, availableMs));
+    }
+  }
+
+  private List<ProducerClock.Recovery> listRecoveries() {
+    return clocksById.values().stream()
+        .map(clock -> clock.findRecovery(getAvailableMs()))
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
+  private void addHold(Hold hold, long durationMs) {
+    if (durationMs > 0) {
+      long endMs = Math.ceilDiv(getAvailableMs() + durationMs, DEADLINE_STEP_MS) * DEADLINE_STEP_MS;
+      holdsByEndMs.merge(endMs, hold, Hold::mergeHold);
+    }
+  }
+
+  private Hold mergeAnonymousHolds() {
+    Hold merged = Hold.NONE;
+    for (Hold hold : holdsByEndMs.tailMap(getAvailableMs(), /* inclusive= */ false).values()) {
+      merged = merged.mergeHold(hold);
+    }
+    return merged;
+  }
+
+  /** An evicted producer's return cannot be recognized, so each wait for it lasts to its end. */
+  private void evictIfFull() {
+    if (clocksById.size() < MAX_PRODUCER_COUNT) {
+      return;
+    }
+    Map.Entry<Long, ProducerClock> evicted =
+        Collections.min(
+            clocksById.entrySet(), Comparator.comparingLong(each -> each.getValue().getUseEndMs()));
+    ProducerClock clock = evicted.getValue();
+    clocksById.remove(evicted.getKey());
+    overflowEndMs = Math.max(overflowEndMs, clock.getExpiryMs());
+    addHold(clock.getHold(settings, getAvailableMs()), clock.getWaitEndMs() - getAvailableMs());
+  }
+}
