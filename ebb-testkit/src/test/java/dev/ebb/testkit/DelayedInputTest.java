@@ -21,7 +21,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class DelayedInputTest {
   private static final OutputTag<Long> LATE = new OutputTag<>("late", Codecs.LONG);
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(10);
-  private static final EventTimeSettings SETTINGS = EventTimeSettings.of(Duration.ZERO, IDLE_TIMEOUT);
+  private static final EventTimeSettings SETTINGS =
+      EventTimeSettings.of(Duration.ZERO, IDLE_TIMEOUT);
 
   @AutoClose private TestDriver driver;
 
@@ -35,7 +36,8 @@ class DelayedInputTest {
 
   @Test
   void skipsFeedWhoseDelayExceedsTheDeclaredSkew() {
-    startDriver(pipeline -> trackTimes(pipeline, "in", SETTINGS.withMaxSkew(Duration.ofMinutes(5))));
+    startDriver(
+        pipeline -> trackTimes(pipeline, "in", SETTINGS.withMaxSkew(Duration.ofMinutes(5))));
     sendFeeds(Duration.ofMinutes(10));
     assertThat(driver.takeTexts("counts")).hasSizeGreaterThan(9);
     assertThat(driver.takeTexts("late")).hasSizeGreaterThan(80);
@@ -88,7 +90,9 @@ class DelayedInputTest {
   }
 
   private void startWithSecondTopic(EventTimeSettings settings) {
-    startDriver(pipeline -> trackTimes(pipeline, "in", SETTINGS).union(trackTimes(pipeline, "other", settings)));
+    startDriver(
+        pipeline ->
+            trackTimes(pipeline, "in", SETTINGS).union(trackTimes(pipeline, "other", settings)));
     sendFirstWindow("in", 0);
   }
 
@@ -114,10 +118,14 @@ class DelayedInputTest {
   }
 
   private void startDriver(Function<Pipeline, Stream<Long>> input) {
-    driver = TestDriver.configureStages(pipeline -> countWindows(input.apply(pipeline))).setShardCount(2).start();
+    driver =
+        TestDriver.configureStages(pipeline -> countWindows(input.apply(pipeline)))
+            .setShardCount(2)
+            .start();
   }
 
-  private static Stream<Long> trackTimes(Pipeline pipeline, String topic, EventTimeSettings settings) {
+  private static Stream<Long> trackTimes(
+      Pipeline pipeline, String topic, EventTimeSettings settings) {
     return pipeline
         .readFrom(topic)
         .map("parse-" + topic, message -> Long.valueOf(Format.TEXT.readValue(message)), Codecs.LONG)

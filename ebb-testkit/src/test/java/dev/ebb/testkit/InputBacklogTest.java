@@ -113,7 +113,12 @@ class InputBacklogTest {
         pipeline
             .readFrom("in")
             .map("parse", message -> Long.valueOf(Format.TEXT.readValue(message)), Codecs.LONG)
-            .trackEventTime("time", timeMs -> timeMs, Duration.ZERO, Duration.ofSeconds(10), Duration.ofMinutes(5))
+            .trackEventTime(
+                "time",
+                timeMs -> timeMs,
+                Duration.ZERO,
+                Duration.ofSeconds(10),
+                Duration.ofMinutes(5))
             .keyBy(_ -> 0L, KeyType.LONG)
             .window(Windows.tumbling(Duration.ofSeconds(1)), timeMs -> timeMs)
             .sendLateTo(LATE)

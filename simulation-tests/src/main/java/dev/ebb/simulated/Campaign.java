@@ -1,6 +1,8 @@
 package dev.ebb.simulated;
 
+import dev.ebb.simulated.ordered.OrderedScenario;
 import dev.ebb.simulation.Simulation;
+import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
@@ -19,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class Campaign {
   private static final String USAGE = "usage: simulate [--fail-fast] FIRST_SEED COUNT [THREADS]";
   static final long FIRST_DEPLOY_SEED = 1_000_000_000;
+  static final long FIRST_ORDERED_SEED = 5_000_000_000L;
   private static final int PROGRESS_PERIOD = 1000;
   private static final int MAX_MESSAGE_LENGTH = 300;
 
@@ -93,12 +96,15 @@ public final class Campaign {
     }
   }
 
-  private static long runSeed(long seed, boolean isVerbose) {
+  private static long runSeed(long seed, boolean isVerbose)
+      throws IOException, InterruptedException {
     var simulation = new Simulation(seed);
     if (isVerbose) {
       System.setErr(createLogStream(simulation));
     }
-    if (seed >= FIRST_DEPLOY_SEED) {
+    if (seed >= FIRST_ORDERED_SEED) {
+      OrderedScenario.runRandomScenario(simulation);
+    } else if (seed >= FIRST_DEPLOY_SEED) {
       Scenario.runDeployScenario(simulation);
     } else {
       Scenario.runRandomScenario(simulation);

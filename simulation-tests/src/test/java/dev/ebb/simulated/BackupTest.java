@@ -17,6 +17,7 @@ import dev.ebb.simulated.client.SimulatedClient;
 import dev.ebb.simulated.cluster.ClusterConfig;
 import dev.ebb.simulated.cluster.SimulatedCluster;
 import dev.ebb.simulated.cluster.SimulatedNode;
+import dev.ebb.simulated.cluster.SimulatedSourceCluster;
 import dev.ebb.simulated.fault.Chooser;
 import dev.ebb.simulated.fault.Faults;
 import dev.ebb.simulated.workload.DiamondWorkload;

@@ -11,6 +11,7 @@ import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.metadata.ClusterDescription;
 import dev.ebb.simulated.cluster.ClusterConfig;
 import dev.ebb.simulated.cluster.SimulatedCluster;
+import dev.ebb.simulated.cluster.SimulatedSourceCluster;
 import dev.ebb.simulation.Simulation;
 import dev.ebb.worker.ownership.CutService;
 import java.nio.file.Path;

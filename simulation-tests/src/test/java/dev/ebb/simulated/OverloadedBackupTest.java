@@ -13,6 +13,7 @@ import dev.ebb.backup.Transfers;
 import dev.ebb.simulated.cluster.ClusterConfig;
 import dev.ebb.simulated.cluster.SimulatedCluster;
 import dev.ebb.simulated.cluster.SimulatedNode;
+import dev.ebb.simulated.cluster.SimulatedSourceCluster;
 import dev.ebb.simulation.SimulatedObjectStore;
 import dev.ebb.simulation.Simulation;
 import dev.ebb.worker.ownership.CutService;

@@ -16,6 +16,7 @@ import dev.ebb.runtime.keyed.ShardSelector;
 import dev.ebb.simulated.cluster.ClusterConfig;
 import dev.ebb.simulated.cluster.SimulatedCluster;
 import dev.ebb.simulated.cluster.SimulatedNode;
+import dev.ebb.simulated.cluster.SimulatedSourceCluster;
 import dev.ebb.simulation.Simulation;
 import dev.ebb.worker.topic.FetchResult;
 import java.nio.file.Path;

@@ -7,13 +7,11 @@ import dev.ebb.api.Pipeline;
 import dev.ebb.api.Stream;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codecs;
-import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.state.ValueState;
-import dev.ebb.backup.Backup;
 import dev.ebb.backup.Restore;
-import dev.ebb.backup.RestoredStore;
 import dev.ebb.backup.Transfers;
 import dev.ebb.simulated.cluster.ClusterConfig;
+import dev.ebb.simulated.cluster.SimulatedBackups;
 import dev.ebb.simulated.cluster.SimulatedCluster;
 import dev.ebb.simulated.cluster.SimulatedNode;
 import dev.ebb.simulation.SimulatedObjectStore;
@@ -95,12 +93,7 @@ abstract class RestoreFixture {
   }
 
   void writeBackup() throws Exception {
-    new Backup(
-            new SimulatedSourceCluster(cluster),
-            cluster.getSimulation().getObjectStore(),
-            backup,
-            new Transfers(Runnable::run, directory))
-        .writeBackup();
+    SimulatedBackups.writeBackup(cluster, backup, new Transfers(Runnable::run, directory));
   }
 
   void restoreCluster(int shardCount, Duration backupAge) throws IOException {
@@ -111,11 +104,7 @@ abstract class RestoreFixture {
   }
 
   void startRestoredCluster(Simulation simulation) throws IOException {
-    cluster =
-        new SimulatedCluster(
-            simulation,
-            cluster,
-            new RestoredStore(simulation.getObjectStore()).findSeed().orElseThrow());
+    cluster = SimulatedBackups.startCluster(simulation, cluster);
     consumer = new NumberClient(cluster);
     consumer.stopProducing();
     simulation.runFor(Duration.ofSeconds(3));
@@ -139,11 +128,8 @@ abstract class RestoreFixture {
     if (shardCount == backupShardCount) {
       restore.copyTasks(nowMs);
     } else {
-      restore.reshardTasks(
-          cluster::loadPipeline,
-          payload -> SimulatedNode.BATCH_CODEC.decode(new Decoder(payload)),
-          shardCount,
-          new Restore.Timing(nowMs, recordTimeout));
+      SimulatedBackups.reshardTasks(
+          restore, cluster, shardCount, new Restore.Timing(nowMs, recordTimeout));
     }
   }
 

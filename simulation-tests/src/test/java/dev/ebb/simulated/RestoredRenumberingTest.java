@@ -12,6 +12,7 @@ import dev.ebb.cluster.catalog.CatalogChange;
 import dev.ebb.cluster.catalog.CommittedOffset;
 import dev.ebb.cluster.catalog.Renumbering;
 import dev.ebb.simulated.cluster.SimulatedNode;
+import dev.ebb.simulated.cluster.SimulatedSourceCluster;
 import dev.ebb.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -9,6 +9,7 @@ import dev.ebb.api.KeyType;
 import dev.ebb.backup.Backup;
 import dev.ebb.backup.StoreOwner;
 import dev.ebb.backup.Transfers;
+import dev.ebb.simulated.cluster.SimulatedSourceCluster;
 import dev.ebb.simulation.SimulatedObjectStore;
 import dev.ebb.simulation.Simulation;
 import java.io.IOException;

@@ -11,7 +11,7 @@ import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.cluster.control.Counters;
 import dev.ebb.cluster.io.Cancellable;
-import dev.ebb.runtime.operator.SourceReport;
+import dev.ebb.runtime.eventtime.SourceReport;
 import dev.ebb.simulated.cluster.SimulatedNode;
 import dev.ebb.simulation.Machine;
 import dev.ebb.worker.topic.ProduceResult;

@@ -112,7 +112,7 @@ class EventTimeIT {
   }
 
   @Test
-  void ignoresEventTimeYearsAheadAndCountsLateRecords() {
+  void ignoresEventTimeYearsAheadAndCountsLateRecords() throws Exception {
     declareIdle("future-b");
     try (var producer = createProducer(ebb.getBootstrapAddress())) {
       sendTimes(producer, "future-a", 0, 0, 1000, Duration.ofDays(1000).toMillis());
@@ -131,7 +131,7 @@ class EventTimeIT {
   }
 
   @Test
-  void closesWindowsWhileClockThatJumpedBackKeepsSending() {
+  void closesWindowsWhileClockThatJumpedBackKeepsSending() throws Exception {
     declareIdle("past-b");
     var offsetMs = new AtomicLong();
     try (var producer = createProducer(ebb.getBootstrapAddress());
@@ -165,7 +165,7 @@ class EventTimeIT {
     waitForStatus("source 'outage' of topic 'outage-a', which is stopped");
   }
 
-  private static void declareIdle(String topic) {
+  private static void declareIdle(String topic) throws Exception {
     ebb.runEbb("sources", "idle", topic, ebb.getUrlOption());
   }
 
@@ -174,9 +174,7 @@ class EventTimeIT {
         .atMost(Program.TIMEOUT)
         .pollInterval(Duration.ofSeconds(1))
         .untilAsserted(
-            () ->
-                assertThat(ebb.runEbb("status", ebb.getUrlOption()))
-                    .contains(expectedText));
+            () -> assertThat(ebb.runEbb("status", ebb.getUrlOption())).contains(expectedText));
   }
 
   private static void waitForCount(String name, long expectedCount) {

@@ -135,7 +135,9 @@ final class Ingress {
   }
 
   boolean canAdmitBatch() {
-    return task.hasCapacity() && !outbox.blocksIngress() && !task.getTableFlusher().isAwaitingTable();
+    return task.hasCapacity()
+        && !outbox.blocksIngress()
+        && !task.getTableFlusher().isAwaitingTable();
   }
 
   /** Sends all producers to the next owner, which recognizes the batches that were admitted. */

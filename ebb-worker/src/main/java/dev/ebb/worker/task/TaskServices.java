@@ -7,7 +7,6 @@ import dev.ebb.worker.topic.BatchDecoder;
 import dev.ebb.worker.trace.Tracer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 
 /**

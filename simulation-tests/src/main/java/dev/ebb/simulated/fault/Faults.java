@@ -67,13 +67,13 @@ public final class Faults {
             });
   }
 
-  void pauseNode(SimulatedNode node, Duration duration) {
+  public void pauseNode(SimulatedNode node, Duration duration) {
     node.getMachine().pause();
     register("pause of " + node, duration, node.getMachine()::resume);
   }
 
   /** Holds the traffic between {@code node} and {@code peers} in both directions. */
-  void partitionNode(SimulatedNode node, List<SimulatedNode> peers, Duration duration) {
+  public void partitionNode(SimulatedNode node, List<SimulatedNode> peers, Duration duration) {
     blockLinks(List.of(node), peers, duration);
     blockLinks(peers, List.of(node), duration);
   }
@@ -109,7 +109,7 @@ public final class Faults {
         node.getMachine().delayIo(maxDelay)::cancel);
   }
 
-  void shiftClock(SimulatedNode node, Duration offset, Duration duration) {
+  public void shiftClock(SimulatedNode node, Duration offset, Duration duration) {
     node.getMachine().shiftClock(offset);
     register(
         "clock jump of " + offset + " on " + node,
@@ -132,11 +132,16 @@ public final class Faults {
       store.setLosingResponses(true);
       register("lost object store responses", duration, () -> store.setLosingResponses(false));
     } else {
-      objectStoreOutageCount++;
-      store.setAvailable(false);
-      register(
-          "object store outage", duration, () -> store.setAvailable(--objectStoreOutageCount == 0));
+      stopObjectStore(duration);
     }
+  }
+
+  public void stopObjectStore(Duration duration) {
+    SimulatedObjectStore store = simulation.getObjectStore();
+    objectStoreOutageCount++;
+    store.setAvailable(false);
+    register(
+        "object store outage", duration, () -> store.setAvailable(--objectStoreOutageCount == 0));
   }
 
   private void changeLinks(

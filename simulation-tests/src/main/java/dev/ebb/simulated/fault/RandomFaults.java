@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Map;
 
 /** Injects one fault of any kind, at a random node and for a random time. */
-final class RandomFaults {
+public final class RandomFaults {
   private enum Kind {
     CRASH,
     CRASH_DURING_SYNC,
@@ -37,6 +37,10 @@ final class RandomFaults {
   private final Chooser chooser;
   private final Map<SimulatedNode, Runnable> diskSnapshots = new HashMap<>();
 
+  public RandomFaults(SimulatedCluster cluster, Faults faults) {
+    this(cluster, faults, new DiskDamage(cluster, faults));
+  }
+
   RandomFaults(SimulatedCluster cluster, Faults faults, DiskDamage damage) {
     this.cluster = cluster;
     this.faults = faults;
@@ -44,7 +48,7 @@ final class RandomFaults {
     chooser = new Chooser(cluster);
   }
 
-  void injectFault() {
+  public void injectFault() {
     SimulatedNode node = chooser.chooseNode();
     Duration duration = chooser.drawDuration(50, 10_000);
     List<SimulatedNode> coordinators = cluster.listNodes(SimulatedNode::isCoordinator);

@@ -1,24 +1,23 @@
-package dev.ebb.simulated;
+package dev.ebb.simulated.cluster;
 
 import dev.ebb.backup.SourceCluster;
 import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.metadata.ClusterDescription;
 import dev.ebb.coordinator.state.ClusterState;
-import dev.ebb.simulated.cluster.SimulatedCluster;
-import dev.ebb.simulated.cluster.SimulatedNode;
 import dev.ebb.worker.ownership.CutService;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.random.RandomGenerator;
 
 /** Runs the simulation while a backup waits. Each worker gets a step after a delay of its own. */
-record SimulatedSourceCluster(SimulatedCluster cluster, Duration answerTimeout)
+public record SimulatedSourceCluster(SimulatedCluster cluster, Duration answerTimeout)
     implements SourceCluster {
   private static final int MAX_STEP_DELAY_MS = 150;
   private static final Duration ANSWER_TIMEOUT = Duration.ofMillis(300);
 
-  SimulatedSourceCluster(SimulatedCluster cluster) {
+  public SimulatedSourceCluster(SimulatedCluster cluster) {
     this(cluster, ANSWER_TIMEOUT);
   }
 
@@ -28,7 +27,7 @@ record SimulatedSourceCluster(SimulatedCluster cluster, Duration answerTimeout)
     return new ClusterDescription(
         state.getClusterId(),
         cluster.getLoop().getWallTimeMs(),
-        state.getDeployment(),
+        Objects.requireNonNull(state.getDeployment()),
         state.getCatalog().createSnapshot());
   }
 

@@ -1,0 +1,155 @@
+package dev.ebb.simulated.ordered;
+
+import static dev.ebb.simulated.cluster.Checks.require;
+
+import dev.ebb.api.EventTimeSettings;
+import dev.ebb.api.Format;
+import dev.ebb.api.KeyType;
+import dev.ebb.api.KeyedStream;
+import dev.ebb.api.Message;
+import dev.ebb.api.Pipeline;
+import dev.ebb.api.Stream;
+import dev.ebb.api.Windows;
+import dev.ebb.api.codec.Codecs;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** Windows, a join and lookups, and the outputs that they have in a run without faults. */
+final class OrderedWorkload {
+  static final String ROW_TOPIC = "rows";
+  static final long WINDOW_MS = 1000;
+
+  private static final Duration JOIN_INTERVAL = Duration.ofSeconds(2);
+  private static final int GROUP_COUNT = 5;
+
+  private final EventTimeSettings settings;
+  private final boolean joinsTrackedStreams;
+  private final Map<String, Long> sumsByWindow = new TreeMap<>();
+  private final Set<String> expectedOutputs = new LinkedHashSet<>();
+  private final Set<String> actualOutputs = new HashSet<>();
+  private long endTimeMs = Long.MAX_VALUE;
+
+  OrderedWorkload(EventTimeSettings settings, boolean joinsTrackedStreams) {
+    this.settings = settings;
+    this.joinsTrackedStreams = joinsTrackedStreams;
+  }
+
+  static String getTopic(int feed) {
+    return feed % 2 == 0 ? "left" : "right";
+  }
+
+  /** Returns a pipeline that runs {@code onParse} within each call of its first stages. */
+  Pipeline createPipeline(Runnable onParse) {
+    var pipeline = new Pipeline();
+    Stream<Reading> left = readTopic(pipeline, getTopic(0), onParse);
+    Stream<Reading> right = readTopic(pipeline, getTopic(1), onParse);
+    Stream<Reading> trackedLeft = left.trackEventTime("left-time", Reading::eventTimeMs, settings);
+    Stream<Reading> trackedRight =
+        right.trackEventTime("right-time", Reading::eventTimeMs, settings);
+    trackedLeft
+        .union(trackedRight)
+        .keyBy(OrderedWorkload::getGroup, KeyType.INT)
+        .window(Windows.tumbling(Duration.ofMillis(WINDOW_MS)), Reading::eventTimeMs)
+        .aggregate("sum", Reading::getId, Long::sum, Codecs.LONG)
+        .sinkTo(
+            "windows",
+            sum ->
+                Format.TEXT.toMessage(
+                    describeWindow(sum.window().startMs(), sum.key()) + sum.value()));
+    keyByPair(joinsTrackedStreams ? trackedLeft : left)
+        .join(
+            "join",
+            keyByPair(joinsTrackedStreams ? trackedRight : right),
+            JOIN_INTERVAL,
+            (first, _) -> describePair(first),
+            Codecs.STRING)
+        .sinkTo("pairs", Format.TEXT::toMessage);
+    var table =
+        pipeline
+            .readFrom(ROW_TOPIC)
+            .map("parse-row", message -> Long.valueOf(Format.TEXT.readValue(message)), Codecs.LONG)
+            .keyBy(row -> row, KeyType.LONG)
+            .toTable("table", row -> row, Codecs.LONG);
+    left.<Map<Long, Long>, String>lookUp(
+            "look-up",
+            table,
+            (reading, rows, context) ->
+                context.emit(describeLookup(reading, rows.containsKey(reading.row()))),
+            Codecs.STRING)
+        .sinkTo("lookups", Format.TEXT::toMessage);
+    return pipeline;
+  }
+
+  void addSentReading(Reading reading) {
+    if (reading.eventTimeMs() >= endTimeMs) {
+      return;
+    }
+    long startMs = reading.eventTimeMs() - reading.eventTimeMs() % WINDOW_MS;
+    sumsByWindow.merge(describeWindow(startMs, getGroup(reading)), reading.getId(), Long::sum);
+    if (reading.feed() % 2 == 0) {
+      expectedOutputs.add(describePair(reading));
+      expectedOutputs.add(describeLookup(reading, /* isFound= */ true));
+    }
+  }
+
+  /** Expects no outputs of the event times from {@code timeMs} on, at which a window must start. */
+  void setEndTime(long timeMs) {
+    endTimeMs = timeMs;
+  }
+
+  void addOutput(String topic, Message message) {
+    require(
+        !topic.equals(Pipeline.DEAD_LETTER_TOPIC), "unexpected dead letter %s", message.headers());
+    String output = Format.TEXT.readValue(message);
+    require(actualOutputs.add(output), "the output '%s' arrived twice", output);
+  }
+
+  /** Prepares for a restored cluster, which has the earlier outputs again. */
+  void clearOutputs() {
+    actualOutputs.clear();
+  }
+
+  /** Call it once all readings before the end time have been sent. */
+  Set<String> findMissingOutputs() {
+    sumsByWindow.forEach((window, sum) -> expectedOutputs.add(window + sum));
+    sumsByWindow.clear();
+    expectedOutputs.removeIf(actualOutputs::contains);
+    return expectedOutputs;
+  }
+
+  private static Stream<Reading> readTopic(Pipeline pipeline, String topic, Runnable onParse) {
+    return pipeline
+        .readFrom(topic)
+        .map(
+            "parse-" + topic,
+            message -> {
+              onParse.run();
+              return Reading.fromMessage(message);
+            },
+            Reading.CODEC);
+  }
+
+  private static KeyedStream<Long, Reading> keyByPair(Stream<Reading> readings) {
+    return readings.keyBy(Reading::getPairId, KeyType.LONG);
+  }
+
+  private static int getGroup(Reading reading) {
+    return reading.feed() % GROUP_COUNT;
+  }
+
+  private static String describeWindow(long startMs, int group) {
+    return "window " + startMs + " of group " + group + ": ";
+  }
+
+  private static String describePair(Reading reading) {
+    return "pair " + reading.getPairId();
+  }
+
+  private static String describeLookup(Reading reading, boolean isFound) {
+    return "lookup " + reading.getId() + ": " + isFound;
+  }
+}
