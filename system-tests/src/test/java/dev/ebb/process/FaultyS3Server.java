@@ -2,13 +2,17 @@ package dev.ebb.process;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import software.amazon.awssdk.utils.Md5Utils;
 
@@ -73,7 +77,7 @@ final class FaultyS3Server implements AutoCloseable {
   }
 
   private void putObject(HttpExchange exchange, String key) throws IOException {
-    byte[] content = exchange.getRequestBody().readAllBytes();
+    byte[] content = readContent(exchange);
     if (fault != null && content.length > 0) {
       faultCount++;
       if (fault == Fault.ERROR_BODY) {
@@ -94,6 +98,24 @@ final class FaultyS3Server implements AutoCloseable {
     }
   }
 
+  /** Without TLS, the SDK sends a body in signed chunks, each after a line with its length. */
+  private static byte[] readContent(HttpExchange exchange) throws IOException {
+    byte[] body = exchange.getRequestBody().readAllBytes();
+    if (!exchange.getRequestHeaders().containsKey("x-amz-decoded-content-length")) {
+      return body;
+    }
+    var content = new ByteArrayOutputStream();
+    Matcher header =
+        Pattern.compile("(\\p{XDigit}+);chunk-signature=\\w+\r\n")
+            .matcher(new String(body, StandardCharsets.ISO_8859_1));
+    for (int position = 0; header.find(position); ) {
+      int length = Integer.parseInt(header.group(1), 16);
+      content.write(body, header.end(), length);
+      position = header.end() + length;
+    }
+    return content.toByteArray();
+  }
+
   private static boolean meetsPrecondition(HttpExchange exchange, byte[] content) {
     String expectedEtag = exchange.getRequestHeaders().getFirst("If-Match");
     return expectedEtag != null
@@ -102,7 +124,7 @@ final class FaultyS3Server implements AutoCloseable {
   }
 
   private static String computeEtag(byte[] content) {
-    return '"' + Md5Utils.md5AsBase64(content) + '"';
+    return '"' + HexFormat.of().formatHex(Md5Utils.computeMD5Hash(content)) + '"';
   }
 
   private void getObject(HttpExchange exchange, String key) throws IOException {
