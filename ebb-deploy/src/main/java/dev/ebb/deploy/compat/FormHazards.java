@@ -70,9 +70,8 @@ final class FormHazards {
                         Change.Severity.LOSSY,
                         "class "
                             + className
-                            + " calls a codec's toByteArray or fromByteArray, whose"
-                            + " bytes are no longer JSON for a JSON format; if it has stored such"
-                            + " bytes itself, it must parse those with readValue")));
+                            + " may call a JSON format's toByteArray or fromByteArray, whose bytes"
+                            + " change; check that no key or message depends on them")));
     return changes;
   }
 
