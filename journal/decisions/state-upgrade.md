@@ -69,7 +69,10 @@ binary schema, and passes them through the legacy form.
 A pipeline may also store or send `format.toByteArray(value)` itself. The first check flagged any `Codec.toByteArray` in a jar that uses JSON. That blocked
 the upgrade of the project's own test pipeline, which writes blobs with `Codecs.INT`. It now ignores calls on constants that cannot contain a format.
 
-Neither check sees a descriptor that a call creates, or a refused class that only a run-time value has. Such records become replayable dead letters.
+The comparison of key selectors refused the very repair that a refused key codec needs, since a canonical codec writes other bytes. Only the test on
+processes showed that. That comparison now passes the old bytes through the new codec, as the rewrite does.
+
+No check sees a descriptor that a call creates, or a refused class that only a run-time value has. Such records become replayable dead letters.
 
 ## What stays lazy
 

@@ -7,10 +7,12 @@ import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.api.codec.KeyEncoding;
 import dev.ebb.api.codec.Schema;
+import dev.ebb.api.compat.LegacyForm;
 import dev.ebb.runtime.graph.CodeReader;
 import dev.ebb.runtime.graph.Edge;
 import dev.ebb.runtime.graph.ProbeTimeout;
 import dev.ebb.runtime.graph.Topology;
+import dev.ebb.runtime.keyed.KeyCodecs;
 import dev.ebb.runtime.schema.Change;
 import dev.ebb.runtime.schema.ProbeValues;
 import dev.ebb.runtime.schema.SampleEncoder;
@@ -126,13 +128,26 @@ final class SelectorComparison {
         .flatMap(
             probe ->
                 selectKey(edge, reader, probe.getKey())
-                    .filter(key -> !key.equals(probe.getValue()))
+                    .filter(
+                        key ->
+                            !key.equals(probe.getValue())
+                                && !isRewrittenTo(edge, probe.getValue(), key))
                     .map(
                         key ->
                             LayoutComparison.describeKeyChange(
                                 edge.getOutputName(), probe.getValue().text, key.text))
                     .stream())
         .findFirst();
+  }
+
+  /** The successor of a version with the legacy form encodes each stored key again. */
+  private static boolean isRewrittenTo(Edge edge, Key stored, Key next) {
+    Codec<Object> codec = KeyCodecs.toCanonical(Objects.requireNonNull(edge.getKeyType()).codec());
+    return LegacyForm.isActive()
+        && KeyCodecs.mayUseFormat(codec)
+        && stored.text.equals(next.text)
+        && next.encoding.equals(
+            KeyCodecs.tryEncodeKey(codec, () -> codec.decode(new Decoder(stored.encoding))));
   }
 
   private static List<Edge> listKeyedEdges(Topology topology) {

@@ -11,6 +11,7 @@ import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
+import dev.ebb.api.compat.LegacyForm;
 import dev.ebb.api.compat.Revision;
 import dev.ebb.api.state.BlobState;
 import dev.ebb.api.state.ListState;
@@ -226,6 +227,53 @@ class StateUpgradeTest {
 
     assertThat(task.getTexts("results"))
         .containsExactly("c 1 0 [] {} -1", "ab 1 0 [] {} -1", "ab timer 10");
+  }
+
+  @Test
+  void readsCombineBufferAndDeadLetterOfCustomCodecAroundJson() {
+    Codec<Note> codec = wrapCodec(CommandExecutor.NOTE, _ -> {});
+    Consumer<Pipeline> definition =
+        pipeline ->
+            pipeline
+                .readFrom("notes")
+                .map("parse", message -> new Note(Format.TEXT.readValue(message)), codec)
+                .filter("check", note -> !LegacyForm.isActive() || Integer.parseInt(note.text) > 0)
+                .combine("combine", note -> note, (first, _) -> first, Duration.ofSeconds(1))
+                .sinkTo("results", note -> Format.TEXT.toMessage(note.text));
+    SingleTask task = SingleTask.createLegacy(1, List.of(), definition);
+    task.runBlock(Revision.V3, "1", "malformed");
+
+    task.deployVersion(definition);
+    task.replayDeadLetters(/* stateChoice= */ null);
+    task.advanceTime(1000);
+
+    assertThat(task.getTexts("results")).containsExactly("1", "malformed");
+  }
+
+  @Test
+  void keepsOrderOfMapKeys() {
+    Consumer<Pipeline> definition =
+        pipeline ->
+            pipeline
+                .readFrom("names")
+                .keyBy(_ -> 0, KeyType.INT)
+                .<String>process(
+                    "list",
+                    (message, context) -> {
+                      MapState<Tags, Integer> map = context.getState(CommandExecutor.MAP);
+                      map.put(Tags.parse(Format.TEXT.readValue(message)), 0);
+                      context.emit(
+                          map.getKeys().stream().map(Tags::format).collect(Collectors.joining()));
+                    },
+                    Codecs.STRING)
+                .sinkTo("results", Format.TEXT::toMessage);
+    SingleTask task = SingleTask.createLegacy(1, List.of(), definition);
+    task.runBlock(Revision.V3, "d", "a", "e", "b");
+
+    task.deployVersion(definition);
+    task.runBlock(Revision.LATEST, "c");
+
+    assertThat(task.getTexts("results")).endsWith("daebc");
   }
 
   @Test
