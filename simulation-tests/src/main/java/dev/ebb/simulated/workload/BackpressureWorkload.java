@@ -1,5 +1,7 @@
 package dev.ebb.simulated.workload;
 
+import dev.ebb.api.KeyedProcessFunction;
+import java.time.Duration;
 import static dev.ebb.simulated.cluster.Checks.require;
 
 import dev.ebb.api.Context;
@@ -14,7 +16,8 @@ import dev.ebb.api.state.ValueState;
 
 /**
  * Expands some events into large records, so that a block yields several slices, and a fault fills
- * the inboxes and outboxes until slices and batches are refused.
+ * the inboxes and outboxes until slices and batches are refused. No watermark may overtake the
+ * records that wait.
  */
 public final class BackpressureWorkload implements Workload {
   private static final int PART_COUNT = 3;
@@ -31,10 +34,12 @@ public final class BackpressureWorkload implements Workload {
   @Override
   public void defineStages(Stream<Event> events) {
     events
+        .flatMap("stamp", BackpressureWorkload::stampEvent, Event.CODEC)
+        .trackEventTime("time", Event::witness, Duration.ZERO, Duration.ofDays(1))
         .keyBy(Event::key, KeyType.INT)
         .flatMap("expand", BackpressureWorkload::expandEvent, PART_CODEC)
         .keyBy(part -> "key-" + part.event().key(), KeyType.STRING)
-        .process("assemble", BackpressureWorkload::assembleParts, Event.CODEC)
+        .process("assemble", new Assembler(), Event.CODEC)
         .sinkTo("results", Event::toMessage);
   }
 
@@ -51,18 +56,31 @@ public final class BackpressureWorkload implements Workload {
     return results.isComplete(sentCounts);
   }
 
+  private static void stampEvent(Event event, Context<Event> context) {
+    context.emit(event.withValues(event.hash(), context.getTimeMs()));
+  }
+
   /** Only the busiest key is padded, so that its tasks fill up while the others go on. */
   private static void expandEvent(Event event, Context<Part> context) {
     for (int index = 1; index <= PART_COUNT; index++) {
-      context.emit(new Part(event.withValues(index, 0), event.key() == 0 ? PADDING : Bytes.EMPTY));
+      context.emit(new Part(event.withValues(index, event.witness()), event.key() == 0 ? PADDING : Bytes.EMPTY));
     }
   }
 
-  private static void assembleParts(Part part, KeyedContext<String, Event> context) {
+  private record Assembler() implements KeyedProcessFunction<String, Part, Event> {
+  @Override
+  public boolean usesEventTime() {
+    return true;
+  }
+
+  @Override
+  public void process(Part part, KeyedContext<String, Event> context) {
+    require(context.getWatermarkMs() <= part.event().witness(), "a watermark has overtaken %s", part.event());
     ValueState<Long> total = context.getState(PART_TOTAL);
     total.set(total.get() + 1);
     if (part.event().hash() == PART_COUNT) {
       context.emit(part.event().withValues(total.get(), context.getRandom().nextLong()));
     }
   }
+}
 }
