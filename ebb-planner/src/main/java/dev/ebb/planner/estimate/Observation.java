@@ -7,8 +7,16 @@ import dev.ebb.cluster.control.WorkerReport;
 import dev.ebb.planner.Numerics;
 import dev.ebb.planner.Tuning;
 
-/** A report, with the quantities that the planner derives from it. */
-public record Observation(NodeId node, long arrivalNanos, WorkerReport report) {
+/**
+ * A report, with the quantities that the planner derives from it.
+ *
+ * @param hasRecoveringTask computed once, since the statistics of every task need it
+ */
+public record Observation(NodeId node, long arrivalNanos, WorkerReport report, boolean hasRecoveringTask) {
+  public Observation(NodeId node, long arrivalNanos, WorkerReport report) {
+    this(node, arrivalNanos, report, report.tasks().stream().anyMatch(task -> task.phase() == TaskReport.Phase.RECOVERING));
+  }
+
   double getSeconds() {
     return Numerics.toSeconds(report.intervalNanos());
   }
@@ -50,7 +58,7 @@ public record Observation(NodeId node, long arrivalNanos, WorkerReport report) {
   /** Returns whether the report is free of stalls and replays. */
   boolean isRepresentative() {
     return getSeconds() < Tuning.TRANSIENT_SECONDS
-        && report.tasks().stream().noneMatch(task -> task.phase() == TaskReport.Phase.RECOVERING);
+        && !hasRecoveringTask;
   }
 
   /**
