@@ -12,9 +12,14 @@ import dev.ebb.planner.Tuning;
  *
  * @param hasRecoveringTask computed once, since the statistics of every task need it
  */
-public record Observation(NodeId node, long arrivalNanos, WorkerReport report, boolean hasRecoveringTask) {
+public record Observation(
+    NodeId node, long arrivalNanos, WorkerReport report, boolean hasRecoveringTask) {
   public Observation(NodeId node, long arrivalNanos, WorkerReport report) {
-    this(node, arrivalNanos, report, report.tasks().stream().anyMatch(task -> task.phase() == TaskReport.Phase.RECOVERING));
+    this(
+        node,
+        arrivalNanos,
+        report,
+        report.tasks().stream().anyMatch(task -> task.phase() == TaskReport.Phase.RECOVERING));
   }
 
   double getSeconds() {
@@ -57,8 +62,7 @@ public record Observation(NodeId node, long arrivalNanos, WorkerReport report, b
 
   /** Returns whether the report is free of stalls and replays. */
   boolean isRepresentative() {
-    return getSeconds() < Tuning.TRANSIENT_SECONDS
-        && !hasRecoveringTask;
+    return getSeconds() < Tuning.TRANSIENT_SECONDS && !hasRecoveringTask;
   }
 
   /**

@@ -91,9 +91,19 @@ class WatermarkPublisherTest {
 
   private static Outbox createOutbox() {
     var pipeline = new Pipeline();
-    pipeline.readFrom("in").keyBy(Message::timestampMs, KeyType.LONG).sinkTo("out", message -> message);
-    Topology topology = Topology.createFirst(pipeline.getStages(), /* isChainingEnabled= */ true, 3);
+    pipeline
+        .readFrom("in")
+        .keyBy(Message::timestampMs, KeyType.LONG)
+        .sinkTo("out", message -> message);
+    Topology topology =
+        Topology.createFirst(pipeline.getStages(), /* isChainingEnabled= */ true, 3);
     return new Outbox(
-        Runnable::run, new TaskId(0, 0), topology.layout(), TaskSnapshot.EMPTY, () -> Long.MAX_VALUE, _ -> {}, () -> {});
+        Runnable::run,
+        new TaskId(0, 0),
+        topology.layout(),
+        TaskSnapshot.EMPTY,
+        () -> Long.MAX_VALUE,
+        _ -> {},
+        () -> {});
   }
 }

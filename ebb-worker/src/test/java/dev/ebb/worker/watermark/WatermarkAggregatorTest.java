@@ -58,12 +58,15 @@ class WatermarkAggregatorTest {
 
   /** Returns the earliest time of each link in the next summary. */
   private List<Long> sendReport(Incarnation sender, long timeMs, List<Integer> shards) {
-    var link = new LinkWatermark(0, 1, List.of(WatermarkRange.of(Watermark.INITIAL.withTime(timeMs))));
+    var link =
+        new LinkWatermark(0, 1, List.of(WatermarkRange.of(Watermark.INITIAL.withTime(timeMs))));
     var report =
-        new WatermarkReport(List.of(new WatermarkReport.Senders(link, shards, SHARD_COUNT)), Long.MAX_VALUE);
+        new WatermarkReport(
+            List.of(new WatermarkReport.Senders(link, shards, SHARD_COUNT)), Long.MAX_VALUE);
     List<TaskId> tasks = shards.stream().map(shard -> new TaskId(0, shard)).toList();
     connection.send(
-        new WatermarkMessage.Report(sender, tasks, new PublishedWatermarks(report, report, List.of())));
+        new WatermarkMessage.Report(
+            sender, tasks, new PublishedWatermarks(report, report, List.of())));
     simulation.runFor(Duration.ofMillis(100));
     return summary.latest().links().stream()
         .map(each -> WatermarkRange.mergeAll(each.ranges()).earliestMs())

@@ -1,18 +1,18 @@
 package dev.ebb.simulated.workload;
 
-import dev.ebb.api.KeyedProcessFunction;
-import java.time.Duration;
 import static dev.ebb.simulated.cluster.Checks.require;
 
 import dev.ebb.api.Context;
 import dev.ebb.api.KeyType;
 import dev.ebb.api.KeyedContext;
+import dev.ebb.api.KeyedProcessFunction;
 import dev.ebb.api.Message;
 import dev.ebb.api.Stream;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.state.ValueState;
+import java.time.Duration;
 
 /**
  * Expands some events into large records, so that a block yields several slices, and a fault fills
@@ -63,24 +63,29 @@ public final class BackpressureWorkload implements Workload {
   /** Only the busiest key is padded, so that its tasks fill up while the others go on. */
   private static void expandEvent(Event event, Context<Part> context) {
     for (int index = 1; index <= PART_COUNT; index++) {
-      context.emit(new Part(event.withValues(index, event.witness()), event.key() == 0 ? PADDING : Bytes.EMPTY));
+      context.emit(
+          new Part(
+              event.withValues(index, event.witness()), event.key() == 0 ? PADDING : Bytes.EMPTY));
     }
   }
 
   private record Assembler() implements KeyedProcessFunction<String, Part, Event> {
-  @Override
-  public boolean usesEventTime() {
-    return true;
-  }
+    @Override
+    public boolean usesEventTime() {
+      return true;
+    }
 
-  @Override
-  public void process(Part part, KeyedContext<String, Event> context) {
-    require(context.getWatermarkMs() <= part.event().witness(), "a watermark has overtaken %s", part.event());
-    ValueState<Long> total = context.getState(PART_TOTAL);
-    total.set(total.get() + 1);
-    if (part.event().hash() == PART_COUNT) {
-      context.emit(part.event().withValues(total.get(), context.getRandom().nextLong()));
+    @Override
+    public void process(Part part, KeyedContext<String, Event> context) {
+      require(
+          context.getWatermarkMs() <= part.event().witness(),
+          "a watermark has overtaken %s",
+          part.event());
+      ValueState<Long> total = context.getState(PART_TOTAL);
+      total.set(total.get() + 1);
+      if (part.event().hash() == PART_COUNT) {
+        context.emit(part.event().withValues(total.get(), context.getRandom().nextLong()));
+      }
     }
   }
-}
 }
