@@ -23,12 +23,13 @@ final class ClassFields {
   private final List<Field> fields;
   private final Supplier<Constructor<?>> constructor;
 
-  /** Requires a {@code type} without a {@linkplain #findProblem problem}. */
+  /** Omits the fields that {@code type} inherits from the JDK. See {@link #findProblem}. */
   ClassFields(Class<?> type, Predicate<Field> includesTransientField) {
     this.type = type;
     List<Field> allFields = listInstanceFields(type);
     fields =
         allFields.stream()
+            .filter(field -> !isJdkClass(field.getDeclaringClass()))
             .filter(
                 field ->
                     !Modifier.isTransient(field.getModifiers())
@@ -52,6 +53,20 @@ final class ClassFields {
         .filter(ClassFields::isJdkClass)
         .findFirst()
         .map(base -> type.getName() + " extends " + base.getName());
+  }
+
+  /** Returns whether the elements of a new instance of the container {@code type} are its state. */
+  static boolean isPlainSubclass(Class<?> type) {
+    return !Modifier.isAbstract(type.getModifiers())
+        && hasDefaultConstructor(type)
+        && listInstanceFields(type).stream()
+            .map(Field::getDeclaringClass)
+            .allMatch(ClassFields::isJdkClass);
+  }
+
+  private static boolean hasDefaultConstructor(Class<?> type) {
+    return Arrays.stream(type.getDeclaredConstructors())
+        .anyMatch(each -> each.getParameterCount() == 0);
   }
 
   @SuppressWarnings("ReferenceEquality")
@@ -78,15 +93,13 @@ final class ClassFields {
     if (type.isRecord()) {
       return;
     }
-    boolean hasDefaultConstructor =
-        Arrays.stream(type.getDeclaredConstructors())
-            .anyMatch(each -> each.getParameterCount() == 0);
+
     for (Field field : listInstanceFields(type)) {
       if (fields.contains(field)) {
         DerivedFieldCheck.checkStoredField(field, path + "." + field.getName());
       } else {
         DerivedFieldCheck.checkOmittedField(
-            field, hasDefaultConstructor, path + "." + field.getName());
+            field, hasDefaultConstructor(type), path + "." + field.getName());
       }
     }
   }

@@ -2,11 +2,14 @@ package dev.ebb.api.codec;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -16,15 +19,53 @@ import org.jspecify.annotations.Nullable;
  *
  * @param keyCodec for a map's keys or a collection's elements; it writes at least one byte
  * @param valueCodec null for a collection
+ * @param subclass null unless the declared type is the pipeline's subclass of a container
  */
 record ContainerContent(
     Class<?> declaredType,
     Class<?> keyClass,
     Codec<Object> keyCodec,
-    @Nullable Codec<Object> valueCodec)
+    @Nullable Codec<Object> valueCodec,
+    @Nullable ClassFields subclass)
     implements ObjectCodec.Content {
+  ContainerContent(
+      Class<?> declaredType,
+      Class<?> keyClass,
+      Codec<Object> keyCodec,
+      @Nullable Codec<Object> valueCodec) {
+    this(
+        declaredType,
+        keyClass,
+        keyCodec,
+        valueCodec,
+        ClassFields.isJdkClass(declaredType) ? null : new ClassFields(declaredType, _ -> false));
+  }
+
+  /** Throws {@link UnsupportedTypeException} unless a decoder can create a {@code declaredType}. */
+  static void checkDeclaration(
+      Class<?> declaredType, Class<?> jdkBase, Class<?> keyClass, String path) {
+    boolean isSubclass = declaredType != jdkBase;
+    if (ContainerKind.findDefault(jdkBase).isEmpty()
+        || jdkBase == Object.class
+        || (isSubclass && !ClassFields.isPlainSubclass(declaredType))) {
+      throw new UnsupportedTypeException(path, declaredType.getName() + " has no codec");
+    }
+    boolean needsHashTable =
+        ConcurrentMap.class.isAssignableFrom(jdkBase)
+            || (isSubclass && (jdkBase == HashMap.class || jdkBase == HashSet.class));
+    if (needsHashTable && BuiltInType.findType(keyClass).isEmpty()) {
+      throw new UnsupportedTypeException(
+          path,
+          "the order of a %s of %s may differ between JVMs"
+              .formatted(declaredType.getName(), keyClass.getName()));
+    }
+  }
+
   @Override
   public int selectKind(Object value, boolean isKey, String path) {
+    if (subclass == null || value.getClass() != declaredType) {
+      ContainerKind.requireStandardBehavior(value, path);
+    }
     ContainerKind kind = ContainerKind.classifyValue(value, path).adaptToKeys(keyClass);
     return (isKey ? ContainerKind.classifyKey(value) : kind).getNumber();
   }
@@ -61,8 +102,24 @@ record ContainerContent(
   }
 
   @Override
-  public Object readContent(int kindNumber, int objectIndex, Decoder decoder) {
-    ContainerKind kind = ContainerKind.fromNumber(kindNumber, declaredType);
+  @SuppressWarnings("unchecked") // The container gets elements of its declared types.
+  public Object readContent(int kind, int objectIndex, Decoder decoder) {
+    if (subclass == null) {
+      return readContainer(ContainerKind.fromNumber(kind, declaredType), decoder);
+    }
+    if (valueCodec == null) {
+      var elements = (Collection<Object>) subclass.createInstance();
+      elements.clear();
+      elements.addAll((Collection<?>) readContainer(ContainerKind.LIST, decoder));
+      return elements;
+    }
+    var map = (Map<Object, Object>) subclass.createInstance();
+    map.clear();
+    map.putAll((Map<?, ?>) readContainer(ContainerKind.LINKED_MAP, decoder));
+    return map;
+  }
+
+  private Object readContainer(ContainerKind kind, Decoder decoder) {
     int itemCount = decoder.reserveElements(decoder.readLength());
     if (valueCodec == null) {
       var elements = new ArrayList<Object>(itemCount);

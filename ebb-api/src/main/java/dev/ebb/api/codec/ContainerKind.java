@@ -126,18 +126,15 @@ enum ContainerKind {
     return container instanceof Map ? HASH_MAP : container instanceof Set ? HASH_SET : LIST;
   }
 
-  /**
-   * Returns the kind of {@code container}.
-   *
-   * @throws UnsupportedTypeException if no kind behaves like it
-   */
-  static ContainerKind classifyValue(Object container, String path) {
-    if (container.getClass() == ArrayList.class) {
-      return LIST;
-    }
-    if (IS_CUSTOMIZED.get(container.getClass())) {
+  /** Throws {@link UnsupportedTypeException} if no kind behaves like {@code container}. */
+  static void requireStandardBehavior(Object container, String path) {
+    if (container.getClass() != ArrayList.class && IS_CUSTOMIZED.get(container.getClass())) {
       throw new UnsupportedTypeException(path, container.getClass().getName() + " has no codec");
     }
+  }
+
+  /** Throws {@link UnsupportedTypeException} if {@code container} has a custom comparator. */
+  static ContainerKind classifyValue(Object container, String path) {
     return switch (container) {
       case Map<?, ?> map -> classifyMap(map, path);
       case Set<?> set -> classifySet(set, path);
@@ -160,6 +157,10 @@ enum ContainerKind {
       case ENUM_MAP -> keyClass.isEnum() ? this : TREE_MAP;
       default -> this;
     };
+  }
+
+  boolean hasClass(Class<?> containerClass) {
+    return type == containerClass;
   }
 
   boolean isUnordered() {

@@ -14,7 +14,9 @@ import java.lang.classfile.instruction.OperatorInstruction;
 import java.lang.constant.ConstantDescs;
 import java.lang.reflect.Field;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -52,6 +54,20 @@ final class DerivedFieldCheck {
           .mapToObj(index -> instructions.get(index - 1));
     }
 
+    /** Finds code such as {@code field = other.keySet()}, where both are fields of this object. */
+    boolean storesView(Field field) {
+      return IntStream.range(3, instructions.size())
+          .anyMatch(
+              index ->
+                  isAccess(instructions.get(index), Opcode.PUTFIELD, field)
+                      && instructions.get(index - 1) instanceof InvokeInstruction call
+                      && call.owner().asInternalName().startsWith("java/util/")
+                      && VIEW_METHODS.matcher(call.name().stringValue()).matches()
+                      && instructions.get(index - 2) instanceof FieldInstruction source
+                      && !source.name().equalsString(field.getName())
+                      && instructions.get(index - 3).opcode() == Opcode.ALOAD_0);
+    }
+
     boolean callsHashFunction() {
       return instructions.stream()
           .anyMatch(
@@ -65,10 +81,30 @@ final class DerivedFieldCheck {
     }
   }
 
+  private static final Pattern VIEW_METHODS =
+      Pattern.compile(
+          "(unmodifiable|synchronized|descending|navigable)\\w+|keySet|values|entrySet|reversed|asList");
+
   private DerivedFieldCheck() {}
 
-  /** Throws if {@code field} caches a hash code, which another JVM may compute differently. */
+  /** Throws if the stored value of {@code field} would be wrong in a decoded instance. */
   static void checkStoredField(Field field, String path) {
+    boolean isContainer =
+        Iterable.class.isAssignableFrom(field.getType())
+            || Map.class.isAssignableFrom(field.getType());
+    if (isContainer
+        && listMethods(field.getDeclaringClass()).stream()
+            .anyMatch(method -> method.storesView(field))) {
+      throw new UnsupportedTypeException(
+          path,
+          "it is a view of another field, and its copy would not follow that",
+          "create the view in a method");
+    }
+    checkHashCode(field, path);
+  }
+
+  /** Throws if {@code field} caches a hash code, which another JVM may compute differently. */
+  private static void checkHashCode(Field field, String path) {
     if ((field.getType() != int.class && field.getType() != Integer.class)
         || !ClassFields.overridesHashCode(field.getDeclaringClass())) {
       return;

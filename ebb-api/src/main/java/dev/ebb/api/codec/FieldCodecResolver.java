@@ -27,7 +27,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -38,8 +37,8 @@ import java.util.stream.Collectors;
  * checks all types and builds the schema at once, and compiles codecs at their first use.
  */
 final class FieldCodecResolver {
-  /** Stops a generic class that contains itself with ever larger type arguments. */
-  private static final int MAX_TYPE_NAME_LENGTH = 2000;
+  /** Stops a container that is its own element, and ever larger type arguments. */
+  private static final int MAX_NAME_LENGTH = 1500;
 
   private static final Set<Class<?>> WRAPPER_CLASSES =
       Set.of(Optional.class, AtomicReference.class);
@@ -122,6 +121,9 @@ final class FieldCodecResolver {
   }
 
   private Derived deriveType(ResolvedType type, String path) {
+    if (path.length() + type.getName().length() > MAX_NAME_LENGTH) {
+      throw new UnsupportedTypeException(path, "its type expands without a limit");
+    }
     Class<?> rawClass = MethodType.methodType(type.rawClass()).wrap().returnType();
     BuiltInType builtIn = BuiltInType.findType(rawClass).orElse(null);
     if (builtIn != null) {
@@ -139,8 +141,7 @@ final class FieldCodecResolver {
     if (WRAPPER_CLASSES.contains(rawClass)) {
       return deriveWrapper(type, path);
     }
-    if ((Collection.class.isAssignableFrom(rawClass) || Map.class.isAssignableFrom(rawClass))
-        && ContainerKind.findDefault(rawClass).isPresent()) {
+    if (Collection.class.isAssignableFrom(rawClass) || Map.class.isAssignableFrom(rawClass)) {
       return deriveContainer(type, path);
     }
     if (dynamicClasses.findAdapter(rawClass).isPresent()
@@ -157,12 +158,7 @@ final class FieldCodecResolver {
     if (problem.isPresent()) {
       throw new UnsupportedTypeException(path, problem.get());
     }
-    if (Collection.class.isAssignableFrom(rawClass) || Map.class.isAssignableFrom(rawClass)) {
-      throw new UnsupportedTypeException(path, rawClass.getName() + " is no collection of the JDK");
-    }
-    if (type.getName().length() > MAX_TYPE_NAME_LENGTH) {
-      throw new UnsupportedTypeException(path, "its type arguments grow without a limit");
-    }
+
     List<ClassHints.Subtype> subtypes = listSubtypes(rawClass);
     if (subtypes.isEmpty() && isAbstract(rawClass)) {
       return deriveDynamic();
@@ -285,22 +281,18 @@ final class FieldCodecResolver {
 
   private Derived deriveContainer(ResolvedType type, String path) {
     Class<?> rawClass = type.rawClass();
-    Class<?> keyClass = type.getArgument(0).rawClass();
-    if (ConcurrentMap.class.isAssignableFrom(rawClass)
-        && BuiltInType.findType(keyClass).isEmpty()) {
-      throw new UnsupportedTypeException(
-          path,
-          "the order of a concurrent map of " + keyClass.getName() + " may differ between JVMs");
-    }
+    ResolvedType base = type.resolveJdkBase();
+    Class<?> keyClass = base.getArgument(0).rawClass();
+    ContainerContent.checkDeclaration(rawClass, base.rawClass(), keyClass, path);
     if (Map.class.isAssignableFrom(rawClass)) {
-      Use key = resolveNullableUse(type.getArgument(0), path + "[key]");
-      Use value = resolveNullableUse(type.getArgument(1), path + "[value]");
+      Use key = resolveNullableUse(base.getArgument(0), path + "[key]");
+      Use value = resolveNullableUse(base.getArgument(1), path + "[value]");
       return deriveObject(
           rawClass.getSimpleName(),
           new MapOf(key.schema, value.schema),
           () -> new ContainerContent(rawClass, keyClass, key.codec.get(), value.codec.get()));
     }
-    Use element = resolveNullableUse(type.getArgument(0), path + "[]");
+    Use element = resolveNullableUse(base.getArgument(0), path + "[]");
     return deriveObject(
         rawClass.getSimpleName(),
         new ListOf(element.schema),

@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
 
 /** A type without variables or wildcards. The only argument of an array is its component type. */
@@ -28,8 +29,17 @@ record ResolvedType(Class<?> rawClass, List<ResolvedType> arguments) {
   ResolvedType resolveField(Field field) {
     return field.getDeclaringClass() == rawClass
         ? resolveType(field.getGenericType(), bindVariables(rawClass.getTypeParameters()))
-        : resolveType(rawClass.getGenericSuperclass(), bindVariables(rawClass.getTypeParameters()))
-            .resolveField(field);
+        : resolveSuperclass().resolveField(field);
+  }
+
+  /** Returns this type, or its nearest superclass in the JDK. */
+  ResolvedType resolveJdkBase() {
+    return ClassFields.isJdkClass(rawClass) ? this : resolveSuperclass().resolveJdkBase();
+  }
+
+  private ResolvedType resolveSuperclass() {
+    Type superclass = Objects.requireNonNullElse(rawClass.getGenericSuperclass(), Object.class);
+    return resolveType(superclass, bindVariables(rawClass.getTypeParameters()));
   }
 
   /** Binds the variables that {@code subclass} passes directly to this type. */

@@ -153,7 +153,7 @@ public final class ValueCopier {
     if (elements instanceof EnumSet<?> constants) {
       return constants.clone();
     }
-    ContainerKind kind = ContainerKind.classifyValue(elements, PATH);
+    ContainerKind kind = classifyContainer(elements);
     var copies = new ArrayList<Object>(elements.size());
     orderElements(elements, kind).forEach(element -> copies.add(copyValue(element)));
     return kind == ContainerKind.HASH_SET && ElementOrder.hasContentHash(copies)
@@ -163,7 +163,7 @@ public final class ValueCopier {
 
   @SuppressWarnings("unchecked") // The clone gets the same keys.
   private Object copyMap(Map<?, ?> map) {
-    ContainerKind kind = ContainerKind.classifyValue(map, PATH);
+    ContainerKind kind = classifyContainer(map);
     Map<Object, Object> copy;
     if (map instanceof EnumMap<?, ?> byConstant) {
       copy = (Map<Object, Object>) (Map<?, ?>) byConstant.clone();
@@ -213,6 +213,17 @@ public final class ValueCopier {
       ClassFields.writeField(field, copy, copyValue(ClassFields.readField(field, value)));
     }
     return copy;
+  }
+
+  /** Only the codec knows whether a declared type allows a copy of another class. */
+  private static ContainerKind classifyContainer(Object container) {
+    Class<?> type = container.getClass();
+    ContainerKind kind = ContainerKind.classifyValue(container, PATH);
+    if (!kind.hasClass(type)
+        && (Modifier.isPublic(type.getModifiers()) || !ClassFields.isJdkClass(type))) {
+      throw new UnsupportedTypeException(PATH, type + " is unknown");
+    }
+    return kind;
   }
 
   private static Collection<?> orderElements(Collection<?> elements, ContainerKind kind) {

@@ -102,6 +102,37 @@ class FieldCodecsTest {
   }
 
   @Test
+  void rejectsViewOfAnotherField() {
+    assertThatThrownBy(Codecs.ofFields(Viewed.class)::getSchema)
+        .hasMessageContaining("Viewed.view: it is a view");
+  }
+
+  static final class Viewed {
+    final List<String> items = new ArrayList<>();
+    final List<String> view = Collections.unmodifiableList(items);
+  }
+
+  @Test
+  void keepsDeclaredSubclassOfContainer() {
+    Codec<LastTwo> codec = Codecs.ofFields(LastTwo.class);
+    LastTwo original = ValueCopier.createFactory(new LastTwo(), codec).get();
+    original.put("c", Color.RED);
+    original.put("b", Color.BLUE);
+
+    LastTwo copy = copyValue(codec, original);
+    copy.put("a", Color.GREEN);
+
+    assertThat(copy).hasToString("{b=BLUE, a=GREEN}");
+  }
+
+  static final class LastTwo extends LinkedHashMap<String, Color> {
+    @Override
+    protected boolean removeEldestEntry(Map.Entry<String, Color> eldest) {
+      return size() > 2;
+    }
+  }
+
+  @Test
   void rejectsStoredHashCode() {
     assertThatThrownBy(Codecs.ofFields(Hashed.class)::getSchema)
         .hasMessageContaining("Hashed.hash: it caches a hash code");
