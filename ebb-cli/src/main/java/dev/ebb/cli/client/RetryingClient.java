@@ -1,6 +1,8 @@
 package dev.ebb.cli.client;
 
 import dev.ebb.admin.http.Json;
+import dev.ebb.admin.topics.TopicRoutes;
+import dev.ebb.cli.options.Failures;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
@@ -37,7 +39,17 @@ public final class RetryingClient implements AutoCloseable {
 
   private JsonNode sendWithRetries(RequestRetrier.Request<JsonNode> request)
       throws IOException, InterruptedException {
-    return retrier.sendWithRetries(System.nanoTime() + RETRY_TIMEOUT.toNanos(), request);
+    while (true) {
+      try {
+        return retrier.sendWithRetries(System.nanoTime() + RETRY_TIMEOUT.toNanos(), request);
+      } catch (HttpStatusException response) {
+        // Backpressure has no time limit, since a table may take hours to load.
+        if (response.getStatusCode() != TopicRoutes.HTTP_TOO_MANY_REQUESTS) {
+          throw response;
+        }
+        System.err.println(Failures.MESSAGE_PREFIX + response.getMessage() + "; still retrying");
+      }
+    }
   }
 
   @Override

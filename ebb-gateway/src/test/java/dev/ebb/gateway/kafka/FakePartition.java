@@ -87,8 +87,11 @@ final class FakePartition {
 
   FetchResult fetch(int node, long offset, int maxBytes) {
     readCount++;
-    if (!isServedBy(node) || offset > messages.size()) {
+    if (!isServedBy(node)) {
       return new FetchResult.NotLeader();
+    }
+    if (offset > messages.size()) {
+      return new FetchResult.BeyondEnd();
     }
     int start = Math.max((int) offset, Math.max(startOffset, gapEndOffset));
     int end = start;

@@ -260,7 +260,7 @@ class JavaClientTest {
   }
 
   @Test
-  void reportsExpiredOffsetButWaitsForUnreachedOffset() {
+  void reportsAnOffsetBeforeTheStartOrBeyondTheEnd() {
     cluster.appendValues(0, createValues(3));
     cluster.updatePartition(0, partition -> partition.startOffset = 2);
     try (var consumer = cluster.createConsumer(Map.of())) {
@@ -270,10 +270,8 @@ class JavaClientTest {
           .isInstanceOf(OffsetOutOfRangeException.class);
 
       consumer.seek(OUTPUT_0, 4);
-      var consumed = CompletableFuture.supplyAsync(() -> pollRecords(consumer, 1));
-      await().until(() -> cluster.queryPartition(0, partition -> partition.readCount) > 20);
-      cluster.appendValues(0, List.of("3", "4"));
-      assertThat(consumed.join()).map(ConsumerRecord::value).containsExactly("4");
+      assertThatThrownBy(() -> pollRecords(consumer, 1))
+          .isInstanceOf(OffsetOutOfRangeException.class);
     }
   }
 
