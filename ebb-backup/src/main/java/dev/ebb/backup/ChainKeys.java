@@ -11,7 +11,6 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -46,17 +45,6 @@ final class ChainKeys {
 
   /** Returns the hash of a key of {@code oldShard} that {@link #findKeyType} cannot decode. */
   OptionalInt findHash(Bytes encodedKey, int oldShard) {
-    // A codec of the other form may read a part of the bytes as another key.
-    return searchVersions(encodedKey, oldShard, rest -> rest.getRemaining() == 0);
-  }
-
-  /** Returns the hash of the key with which a table's {@code row} starts. */
-  OptionalInt findRowHash(Bytes row, int oldShard) {
-    return searchVersions(row, oldShard, _ -> true);
-  }
-
-  private OptionalInt searchVersions(
-      Bytes encodedKey, int oldShard, Predicate<Decoder> isValidRest) {
     int oldShardCount = versions.getCurrent().getShardCount(chainIndex);
     return versions
         .streamVersions()
@@ -65,11 +53,28 @@ final class ChainKeys {
                 streamKeyType(topology)
                     .flatMap(
                         keyType ->
-                            topology
-                                .callInForm(() -> tryHashKey(keyType, encodedKey, isValidRest))
-                                .stream()))
+                            topology.callInForm(() -> tryHashKey(keyType, encodedKey)).stream()))
         .mapToInt(Integer::intValue)
         .filter(hash -> hash % oldShardCount == oldShard)
+        .findFirst();
+  }
+
+  /** Returns the hash of the key that starts a table's {@code row}, which {@code version} wrote. */
+  OptionalInt findRowHash(int version, Bytes row) {
+    Layout layout = versions.getCurrent().layout();
+    return versions
+        .streamVersions()
+        .flatMap(this::streamKeyType)
+        .flatMap(
+            keyType ->
+                UserCode.tryCall(
+                    () ->
+                        shardSelector.computeHash(
+                            keyType,
+                            layout.callInForm(
+                                version, () -> keyType.codec().decode(new Decoder(row)))))
+                    .stream())
+        .mapToInt(Integer::intValue)
         .findFirst();
   }
 
@@ -103,12 +108,11 @@ final class ChainKeys {
         .toList();
   }
 
-  private Optional<Integer> tryHashKey(
-      KeyType<Object> keyType, Bytes encodedKey, Predicate<Decoder> isValidRest) {
+  private Optional<Integer> tryHashKey(KeyType<Object> keyType, Bytes encodedKey) {
     var decoder = new Decoder(encodedKey);
     return UserCode.tryCall(
             () -> shardSelector.computeHash(keyType, keyType.codec().decode(decoder)))
-        .filter(_ -> isValidRest.test(decoder));
+        .filter(_ -> decoder.getRemaining() == 0);
   }
 
   private Stream<KeyType<Object>> streamKeyType(Topology topology) {

@@ -133,14 +133,9 @@ final class ChainResharder {
               } else if (tableName.equals(CounterTable.TABLE_NAME)) {
                 counters.moveEntry(old.id().shard(), value);
               } else if (TableRowResharder.containsTable(tableName)) {
-                // No update can name a key that cannot be decoded, so any shard may keep its row.
-                int oldShard = old.id().shard();
-                tableRows.moveEntry(
-                    state,
-                    tableName,
-                    key,
-                    value,
-                    row -> keys.findRowHash(row, oldShard).orElse(oldShard));
+                if (!tableRows.tryMoveEntry(state, tableName, key, value, keys::findRowHash)) {
+                  keys.countLostEntry();
+                }
               } else if (ReplicatedTables.containsTable(tableName)) {
                 if (old.id().shard() == 0 || !ReplicatedTables.isInEveryShard(tableName)) {
                   spillToAllShards(tableName, key, value);

@@ -9,8 +9,9 @@ import dev.ebb.runtime.operator.TableReplica.Slot;
 import dev.ebb.runtime.operator.TableReplica.Summary;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.TreeMap;
-import java.util.function.ToIntFunction;
+import java.util.function.BiFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -39,24 +40,29 @@ public final class TableRowResharder {
   /**
    * Takes an entry of {@code oldState}. A row moves with its entry in the index.
    *
-   * @param keyHasher returns the hash of the key with which its argument starts
+   * @param keyHasher takes a row's version and bytes, and returns the hash of its key
+   * @return false if the row has no shard
    */
-  public void moveEntry(
+  public boolean tryMoveEntry(
       TaskState oldState,
       String tableName,
       Bytes key,
       Bytes value,
-      ToIntFunction<Bytes> keyHasher) {
+      BiFunction<Integer, Bytes, OptionalInt> keyHasher) {
     Matcher matcher = INDEX_SUFFIX.matcher(tableName);
     if (!matcher.find()) {
-      return;
+      return true;
     }
     String slotTableName = matcher.replaceFirst("/slots$1");
     oldState
         .beginKey(oldState.openTable(slotTableName))
         .writeVarLong(Codecs.INT.decode(new Decoder(value)));
     Slot slot = oldState.getExisting(Slot.CODEC);
-    int shard = keyHasher.applyAsInt(Bytes.wrap(slot.update())) % shardCount;
+    OptionalInt hash = keyHasher.apply(slot.version(), Bytes.wrap(slot.update()));
+    if (hash.isEmpty()) {
+      return false;
+    }
+    int shard = hash.getAsInt() % shardCount;
     Map<Integer, Summary> summariesByShard =
         summaries.computeIfAbsent(
             newTableNames.indexOf(matcher.replaceFirst("/summary$1")), _ -> new TreeMap<>());
@@ -70,6 +76,7 @@ public final class TableRowResharder {
         shard,
         HeldRecordResharder.encodeKey(newTableNames.indexOf(slotTableName), summary.slotCount()),
         Bytes.wrap(Slot.CODEC.toByteArray(slot)));
+    return true;
   }
 
   /** Call it after the last entry. */
