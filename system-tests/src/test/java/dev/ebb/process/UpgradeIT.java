@@ -66,7 +66,7 @@ class UpgradeIT {
 
       class States {
         static final ValueState.Descriptor<Tally.Count> COUNT = new ValueState.Descriptor<>(
-            "count", Codecs.ofRecord(Tally.Count.class), new Tally.Count(VALUES 0));
+            "count", Codecs.ofRecord(Tally.Count.class), new Tally.Count(VALUES (COUNT_TYPE) 0));
       }
       """;
 

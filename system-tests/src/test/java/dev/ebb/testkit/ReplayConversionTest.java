@@ -7,12 +7,14 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.ebb.api.Format;
 import dev.ebb.api.Message;
 import dev.ebb.api.Pipeline;
+import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.api.compat.LegacyForm;
 import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.TaskId;
+import dev.ebb.cluster.metadata.Layout;
 import dev.ebb.json.Json;
 import dev.ebb.runtime.graph.Topology;
 import dev.ebb.runtime.keyed.TaskState;
@@ -21,6 +23,8 @@ import dev.ebb.runtime.operator.ChainOutput;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -168,6 +172,30 @@ class ReplayConversionTest {
         new Invoice(PAYMENT),
         Json.createFormat(Invoice.class),
         Json.createFormat(Renamed.Invoice.class));
+  }
+
+  @Test
+  void replaysRecordThatOnlyTheFormBeforeAnUpgradeCanEncode() {
+    record Names(Set<String> names) {}
+    var record = new Names(new TreeSet<>(String.CASE_INSENSITIVE_ORDER));
+    record.names.add("a");
+    Codec<Names> codec = Json.createFormat(Names.class);
+    var pipeline = new Pipeline();
+    pipeline
+        .readFrom("in")
+        .map("parse", _ -> record, codec)
+        .sinkTo("out", names -> Format.BYTES.toMessage(Bytes.wrap(codec.toByteArray(names))));
+    Layout legacy =
+        LegacyForm.call(() -> Topology.createFirst(pipeline.getStages(), true, 1)).layout();
+    var task =
+        new RecordingTask(
+            Topology.createSuccessor(pipeline.getStages(), true, legacy, legacy.getShardCounts()));
+
+    task.runBlock(
+        Revision.LATEST, executor -> executor.offerMessage(Format.TEXT.toMessage("input")));
+
+    assertThat(replayRecord(Revision.LATEST, task.deadLetters.getFirst(), codec).outputs)
+        .containsExactly("Names[names=[a]]");
   }
 
   @Test

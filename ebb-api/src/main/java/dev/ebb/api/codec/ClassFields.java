@@ -90,9 +90,6 @@ final class ClassFields {
 
   /** Throws {@link UnsupportedTypeException} if a decoded instance would have a wrong field. */
   void checkDerivedFields(String path) {
-    if (type.isRecord()) {
-      return;
-    }
 
     for (Field field : listInstanceFields(type)) {
       if (fields.contains(field)) {

@@ -230,13 +230,17 @@ enum ContainerKind {
     return probe.keySet().iterator().next().equals(1);
   }
 
+  static UnsupportedTypeException createComparatorException(String path) {
+    return new UnsupportedTypeException(
+        path, "its comparator is neither the natural order nor Comparator.reverseOrder()");
+  }
+
   private static boolean isReversed(@Nullable Comparator<?> comparator, String path) {
     if (comparator == null || comparator.equals(Comparator.naturalOrder())) {
       return false;
     }
     if (!comparator.equals(Comparator.reverseOrder())) {
-      throw new UnsupportedTypeException(
-          path, "its comparator is neither the natural order nor Comparator.reverseOrder()");
+      throw createComparatorException(path);
     }
     return true;
   }

@@ -13,9 +13,14 @@ import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.OperatorInstruction;
 import java.lang.constant.ConstantDescs;
 import java.lang.reflect.Field;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -68,12 +73,78 @@ final class DerivedFieldCheck {
                       && instructions.get(index - 3).opcode() == Opcode.ALOAD_0);
     }
 
-    boolean callsHashFunction() {
-      return instructions.stream()
+    /** Any other method that reads {@code field} before it writes it fills a cache. */
+    boolean derivesField(Field field, boolean isInitialized) {
+      if (isInitializer()
+          && hasParameters
+          && readsField(field)
+          && streamCalls()
+              .anyMatch(
+                  call ->
+                      call.name().stringValue().matches("(add|put|compute|merge|offer|push).*"))) {
+        return true;
+      }
+      return computesField(field)
+          && (isConstructor()
+              ? !isInitialized
+              : hasParameters && (isInitializer() || !readsField(field)));
+    }
+
+    /**
+     * Finds {@code new TreeSet<>(comparator)} in a field's assignment or a record's constructor.
+     */
+    boolean storesComparator(Field field) {
+      return IntStream.range(1, instructions.size() - 1)
           .anyMatch(
-              each ->
-                  each instanceof InvokeInstruction call
-                      && Set.of("hash", "hashCode").contains(call.name().stringValue()));
+              index ->
+                  instructions.get(index) instanceof InvokeInstruction call
+                      && SORTED_CONTAINERS.stream()
+                          .filter(field.getType()::isAssignableFrom)
+                          .anyMatch(type -> isOwner(type, call))
+                      && call.type().stringValue().endsWith("Ljava/util/Comparator;)V")
+                      && !(instructions.get(index - 1) instanceof InvokeInstruction order
+                          && order.typeSymbol().parameterCount() == 0
+                          && order.name().stringValue().matches("(natural|reverse)Order"))
+                      && (isAccess(instructions.get(index + 1), Opcode.PUTFIELD, field)
+                          || (isConstructor() && field.getDeclaringClass().isRecord())));
+    }
+
+    /** Appends the code of the methods of {@code owner} that this one calls, at any depth. */
+    MethodCode inlineCalls(List<MethodCode> methods, Class<?> owner) {
+      var all = new ArrayList<>(instructions);
+      var inlinedNames = new HashSet<>(Set.of(ConstantDescs.INIT_NAME));
+      for (int index = 0; index < all.size(); index++) {
+        if (all.get(index) instanceof InvokeInstruction call
+            && isOwner(owner, call)
+            && inlinedNames.add(call.name().stringValue())) {
+          methods.stream()
+              .filter(method -> method.isPartOf(call.name().stringValue()))
+              .forEach(method -> all.addAll(method.instructions));
+        }
+      }
+      methods.stream()
+          .filter(method -> method.isPartOf(isConstructor() ? "new" : name))
+          .forEach(method -> all.addAll(method.instructions));
+      return new MethodCode(name, hasParameters, all);
+    }
+
+    boolean isPartOf(String methodName) {
+      return name.equals(methodName) || name.startsWith("lambda$" + methodName + "$");
+    }
+
+    boolean isInitializer() {
+      return isConstructor() || name.matches("set[A-Z].*");
+    }
+
+    Stream<InvokeInstruction> streamCalls() {
+      return instructions.stream()
+          .filter(InvokeInstruction.class::isInstance)
+          .map(InvokeInstruction.class::cast);
+    }
+
+    boolean callsHashFunction() {
+      return streamCalls()
+          .anyMatch(call -> Set.of("hash", "hashCode").contains(call.name().stringValue()));
     }
 
     boolean isConstructor() {
@@ -84,6 +155,9 @@ final class DerivedFieldCheck {
   private static final Pattern VIEW_METHODS =
       Pattern.compile(
           "(unmodifiable|synchronized|descending|navigable)\\w+|keySet|values|entrySet|reversed|asList");
+
+  private static final List<Class<?>> SORTED_CONTAINERS =
+      List.of(TreeMap.class, TreeSet.class, PriorityQueue.class);
 
   private DerivedFieldCheck() {}
 
@@ -100,7 +174,14 @@ final class DerivedFieldCheck {
           "it is a view of another field, and its copy would not follow that",
           "create the view in a method");
     }
-    checkHashCode(field, path);
+    if (isContainer
+        && listMethods(field.getDeclaringClass()).stream()
+            .anyMatch(method -> method.storesComparator(field))) {
+      throw ContainerKind.createComparatorException(path);
+    }
+    if (!field.getDeclaringClass().isRecord()) {
+      checkHashCode(field, path);
+    }
   }
 
   /** Throws if {@code field} caches a hash code, which another JVM may compute differently. */
@@ -120,19 +201,24 @@ final class DerivedFieldCheck {
 
   /** Throws if the transient {@code field} gets its value from code that a decoder does not run. */
   static void checkOmittedField(Field field, boolean runsDefaultConstructor, String path) {
-    List<MethodCode> writers =
-        listMethods(field.getDeclaringClass()).stream()
-            .filter(method -> method.computesField(field))
+    List<MethodCode> declared = listMethods(field.getDeclaringClass());
+    List<MethodCode> methods =
+        declared.stream()
+            .map(
+                method ->
+                    method.isInitializer()
+                        ? method.inlineCalls(declared, field.getDeclaringClass())
+                        : method)
             .toList();
     boolean isInitialized =
         runsDefaultConstructor
-            && writers.stream().anyMatch(method -> method.isConstructor() && !method.hasParameters);
-    if (writers.stream()
-        .anyMatch(
-            method ->
-                method.isConstructor()
-                    ? !isInitialized
-                    : method.hasParameters && !method.readsField(field))) {
+            && methods.stream()
+                .anyMatch(
+                    method ->
+                        method.isConstructor()
+                            && !method.hasParameters
+                            && method.computesField(field));
+    if (methods.stream().anyMatch(method -> method.derivesField(field, isInitialized))) {
       throw new UnsupportedTypeException(
           path,
           "it is transient, but gets its value from a constructor or a setter",
@@ -144,6 +230,10 @@ final class DerivedFieldCheck {
     return instruction instanceof FieldInstruction access
         && access.opcode() == opcode
         && access.name().equalsString(field.getName());
+  }
+
+  private static boolean isOwner(Class<?> type, InvokeInstruction call) {
+    return call.owner().asInternalName().equals(type.getName().replace('.', '/'));
   }
 
   private static boolean isZero(ConstantInstruction constant) {

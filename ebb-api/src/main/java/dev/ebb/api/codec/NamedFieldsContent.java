@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * so the decoder itself matches the fields that an earlier version wrote.
  */
 final class NamedFieldsContent implements ObjectCodec.Content {
-  private record NamedField(Field field, ClassHints.FieldHint hint, Codec<Object> codec) {}
+  private record NamedField(
+      Field field, ResolvedType type, ClassHints.FieldHint hint, Codec<Object> codec) {}
 
   private final Class<?> type;
   private final ClassFields classFields;
@@ -31,9 +32,14 @@ final class NamedFieldsContent implements ObjectCodec.Content {
                 field ->
                     new NamedField(
                         field,
+                        ResolvedType.of(type).resolveField(field),
                         hints.describeField(type, field),
                         codecsByPath.apply(type.getSimpleName() + "." + field.getName())))
             .toList();
+    fields.forEach(
+        each ->
+            DeclaredContainers.checkType(
+                each.type, type.getSimpleName() + "." + each.field.getName()));
   }
 
   @Override
@@ -89,7 +95,7 @@ final class NamedFieldsContent implements ObjectCodec.Content {
       if (index < 0) {
         removedName = name;
       } else if (!StaleFields.getCurrent().containsField(type.getName(), name)) {
-        values[index] = value;
+        values[index] = DeclaredContainers.adaptValue(value, fields.get(index).type);
         readIndexes.set(index);
       }
     }

@@ -14,6 +14,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Date;
+import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -27,6 +28,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Set;
+import java.util.Stack;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
@@ -130,6 +132,53 @@ class FieldCodecsTest {
     protected boolean removeEldestEntry(Map.Entry<String, Color> eldest) {
       return size() > 2;
     }
+  }
+
+  @Test
+  void rejectsTransientFieldThatASetterFillsThroughAHelper() {
+    assertThatThrownBy(Codecs.ofFields(Indexed.class)::getSchema)
+        .hasMessageContaining("Indexed.index: it is transient");
+  }
+
+  static final class Indexed {
+    final transient Set<String> index = new HashSet<>();
+    List<String> items = List.of();
+
+    void setItems(List<String> newItems) {
+      items = newItems;
+      fillIndex();
+    }
+
+    private void fillIndex() {
+      index.addAll(items);
+    }
+  }
+
+  @Test
+  void rejectsComparatorThatAConstructorChooses() {
+    record Request(Map<String, String> headers) {
+      Request {
+        var sorted = new TreeMap<String, String>(String.CASE_INSENSITIVE_ORDER);
+        sorted.putAll(headers);
+        headers = sorted;
+      }
+    }
+
+    assertThatThrownBy(Codecs.ofFields(Request.class)::getSchema)
+        .hasMessageContaining("Request.headers: its comparator");
+  }
+
+  @Test
+  void keepsDeclaredContainersWithinUntypedValue() {
+    record Tally(EnumMap<Color, EnumSet<Color>> pairs, List<Stack<Long>> stacks) {}
+    var tally =
+        new Tally(new EnumMap<>(Map.of(Color.RED, EnumSet.of(Color.BLUE))), List.of(new Stack<>()));
+
+    var copy = (Tally) copyValue(Codecs.ofFields(Object.class), tally);
+
+    assertThat(copy).isEqualTo(tally);
+    assertThat(copy.pairs.get(Color.RED)).isInstanceOf(EnumSet.class);
+    assertThat(copy.stacks.getFirst()).isInstanceOf(Stack.class);
   }
 
   @Test

@@ -5,6 +5,8 @@ import dev.ebb.api.Stage;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Schema;
 import dev.ebb.api.codec.SelfDescribingCodec;
+import dev.ebb.api.codec.UnsupportedTypeException;
+import dev.ebb.api.compat.LegacyForm;
 import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.runtime.graph.Edge;
 import dev.ebb.runtime.keyed.UnreadableKey;
@@ -64,6 +66,14 @@ final class DeadLetters {
             ? message
             : UserCode.tryCall(() -> new Message(messageKey, encodeRecord(edge, record)))
                 .orElse(null);
+    if (original == null
+        && cause instanceof UnsupportedTypeException
+        && chain.topology.layout().hasLegacyHistory()
+        && !LegacyForm.isActive()) {
+      // The pipeline could store this record before its upgrade, and that form is replayable.
+      LegacyForm.run(() -> addRecord(edge, key, record, cause, checksum));
+      return;
+    }
     if (original == null) {
       writeDeadLetter(
           stage.name(), new Message(messageKey, describeRecord(record)), cause, () -> null);
