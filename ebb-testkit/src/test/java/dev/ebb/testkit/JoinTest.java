@@ -107,6 +107,20 @@ class JoinTest {
   }
 
   @Test
+  void waitsForConnectorThatIsBehind() {
+    try (TestDriver driver = TestDriver.startStages(defineJoin((_, texts) -> texts))) {
+      TestSource source = driver.connectSource("right", 1);
+      driver.sendText("left", "a");
+      driver.advanceTime(Duration.ofMillis(PAUSE_MS));
+      source.sendMessage(0, Format.TEXT.toMessage("b"));
+      source.reportCaughtUp();
+      source.sendMessage(0, Format.TEXT.toMessage("c"));
+
+      assertThat(driver.takeTexts("out")).containsExactly("ab");
+    }
+  }
+
+  @Test
   void ignoresEventTimesAndIdlePartitions() {
     Consumer<Pipeline> definition =
         defineJoin((topic, texts) -> trackTimes(topic, texts, Duration.ofMinutes(1)));
