@@ -120,7 +120,9 @@ class WatermarkExchangeTest {
             Codecs.LONG)
         .trackEventTime("time", timeMs -> timeMs, Duration.ofMillis(500), Duration.ofSeconds(5))
         .filter("select", _ -> !dropsRecords)
-        .startNewChain()
+        // Producers wait for the tasks of the first key, and windows wait for blocked producers.
+        .keyBy(timeMs -> -timeMs, KeyType.LONG)
+        .filter("pass", _ -> true)
         .keyBy(timeMs -> timeMs, KeyType.LONG)
         .map("check", this::failOnOneRecord, Codecs.LONG)
         .window(Windows.tumbling(Duration.ofSeconds(1)), timeMs -> timeMs)
