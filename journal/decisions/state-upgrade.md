@@ -58,6 +58,9 @@ Two counts of 1 are not one count of 1, so even equal values conflict. The entry
 letters. The choice travels in the replayed dead letter, which is already a logged, exactly-once input of the right task. A deploy option was rejected,
 since one answer rarely suits all keys.
 
+Three starts of the second release split a key with a `Set.of` in two. After the upgrade, its disjoint mappings were merged, and its value and list conflicted.
+The conflict survived a restore with three shards, and one choice then gave the sums of the chosen half.
+
 Entries under an undecodable key also stay. The first design only skipped them. But a JSON key class without a creator works until a timer needs to decode
 it, so its records would silently have started from empty state. They become dead letters instead.
 
