@@ -9,6 +9,7 @@ import dev.ebb.cluster.metadata.Command;
 import dev.ebb.cluster.metadata.Deployment;
 import dev.ebb.coordinator.consensus.Consensus;
 import dev.ebb.coordinator.consensus.Consensus.Leadership;
+import dev.ebb.coordinator.failure.LeadershipHandover;
 import dev.ebb.coordinator.history.HistoryVerifier;
 import dev.ebb.coordinator.state.ClusterState;
 import dev.ebb.coordinator.timeline.History;
@@ -39,6 +40,7 @@ public final class Coordinator implements AutoCloseable {
   private final CoordinatorConfig config;
   private final ControlServer server;
   private final UsageMeter usage;
+  private final LeadershipHandover handover;
   private ClusterState state = new ClusterState();
   private Leadership leadership = Leadership.UNKNOWN;
   private @Nullable NodeId previousLeader;
@@ -61,6 +63,7 @@ public final class Coordinator implements AutoCloseable {
     this.server =
         new ControlServer(loop, environment.network(), consensus::getMembers, this::onSubscription);
     this.usage = new UsageMeter(loop);
+    this.handover = new LeadershipHandover(loop, consensus);
   }
 
   /**
@@ -237,7 +240,7 @@ public final class Coordinator implements AutoCloseable {
     if (!verifier.mayServe()) {
       stopServing();
     } else if (leader == null) {
-      leader = new Leader(environment, state, proposer, usage, config, previousLeader);
+      leader = new Leader(environment, state, proposer, usage, config, handover, previousLeader);
       leader
           .getMonitor()
           .recordElection(Objects.requireNonNull(leadership.leader()), previousLeader);

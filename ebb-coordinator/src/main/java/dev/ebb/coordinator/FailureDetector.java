@@ -3,19 +3,28 @@ package dev.ebb.coordinator;
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.control.ControlMessage;
+import dev.ebb.cluster.control.EchoProbe;
 import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.Network;
 import dev.ebb.cluster.metadata.Member;
+import dev.ebb.coordinator.failure.ClientReachability;
+import dev.ebb.coordinator.failure.LeadershipHandover;
+import dev.ebb.coordinator.failure.PartitionResolver;
+import dev.ebb.coordinator.failure.Quarantine;
+import dev.ebb.coordinator.failure.SilenceMonitor;
+import dev.ebb.coordinator.state.ClusterState;
 import dev.ebb.coordinator.state.Membership;
-import dev.ebb.log.recovery.ReplicaProbe;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -40,23 +49,30 @@ final class FailureDetector implements AutoCloseable {
   /** A new JVM on one core can stall its loop while it loads and compiles classes. */
   private static final long WARM_UP_TIMEOUT_MS = 6000;
 
-  private static final long WARM_UP_DURATION_MS = 20_000;
+  /** A node's links are judged once it has had no gap of this length for this long. */
+  private static final long MAX_HEARTBEAT_GAP_MS = 1000;
 
   private final EventLoop loop;
   private final Network network;
   private final Membership membership;
   private final Fencer fencer;
+  private final Quarantine quarantine;
   private final PartitionResolver partitions;
+  private final SilenceMonitor silences;
+  private final ClientReachability clients;
+  private final LeadershipHandover handover;
   private final NodeProblems problems;
   private final Cancellable timer;
   private final Map<Incarnation, Liveness> nodes = new LinkedHashMap<>();
   private Consumer<Set<Incarnation>> onLikelyFailure = _ -> {};
+  private Set<Incarnation> likelyEvictions = Set.of();
   private long clockMs;
 
   private static final class Liveness {
     final long warmUpEndMs;
     long deadlineMs;
     long lastMessageMs;
+    long lastGapEndMs;
     boolean isDisconnected;
     boolean isSuspected;
     long silenceStartMs;
@@ -80,15 +96,20 @@ final class FailureDetector implements AutoCloseable {
   FailureDetector(
       EventLoop loop,
       Network network,
-      Membership membership,
+      ClusterState state,
       Fencer fencer,
+      LeadershipHandover handover,
       @Nullable NodeId previousLeader) {
     this.loop = loop;
     this.network = network;
-    this.membership = membership;
+    this.membership = state.getMembership();
     this.fencer = fencer;
     this.problems = new NodeProblems(loop, membership);
-    this.partitions = new PartitionResolver(loop, membership, fencer);
+    this.handover = handover;
+    this.quarantine = new Quarantine(loop, membership, fencer::fenceNode, this::isAlive);
+    this.partitions = new PartitionResolver(loop, quarantine);
+    this.silences = new SilenceMonitor(loop, network, membership, quarantine);
+    this.clients = new ClientReachability(state, quarantine);
     for (Member member : membership.getMembers()) {
       boolean wasLeader = member.getNodeId().equals(previousLeader);
       nodes.put(
@@ -110,13 +131,36 @@ final class FailureDetector implements AutoCloseable {
     return problems;
   }
 
+  ClientReachability getClientReachability() {
+    return clients;
+  }
+
+  Quarantine getQuarantine() {
+    return quarantine;
+  }
+
   boolean isAwaitingProbe(Incarnation incarnation) {
     Liveness node = nodes.get(incarnation);
-    return node != null && node.probeDeadlineMs != Long.MAX_VALUE;
+    return (node != null && node.probeDeadlineMs != Long.MAX_VALUE)
+        || likelyEvictions.contains(incarnation);
+  }
+
+  /** A subscription is small, so it also arrives over a link on which the session then stalls. */
+  void recordSubscription(Incarnation incarnation) {
+    Liveness node = getLiveness(incarnation);
+    if (node.hasSentMessage && !node.isDisconnected) {
+      node.deadlineMs = Math.max(node.deadlineMs, clockMs + PROBE_TIMEOUT_MS);
+    } else {
+      recordMessage(incarnation);
+    }
   }
 
   void recordMessage(Incarnation incarnation) {
     Liveness node = getLiveness(incarnation);
+    silences.recordMessage(incarnation.node());
+    if (clockMs - node.lastMessageMs > MAX_HEARTBEAT_GAP_MS) {
+      node.lastGapEndMs = clockMs;
+    }
     node.isDisconnected = false;
     node.isSuspected = false;
     node.probeDeadlineMs = Long.MAX_VALUE;
@@ -164,21 +208,13 @@ final class FailureDetector implements AutoCloseable {
     probeNode(replica);
   }
 
-  /** Fences {@code worker}, which joins again only once its links to {@code peers} are stable. */
-  void evictWorker(Incarnation worker, Set<NodeId> peers, String reason) {
-    partitions.evictWorker(worker, peers, reason);
-  }
-
-  void recordUnreachable(Incarnation source, Incarnation target) {
-    partitions.recordUnreachable(source, target);
-  }
-
-  List<NodeId> listCutOffPeers(NodeId node) {
-    return partitions.listCutOffPeers(node);
+  void recordUnreachable(Incarnation source, ControlMessage.Unreachable report) {
+    partitions.recordUnreachable(source, report);
   }
 
   List<String> describeWaits() {
     var waits = new ArrayList<>(problems.describeWaits());
+    waits.addAll(quarantine.describeWaits());
     waits.addAll(partitions.describeWaits());
     nodes.forEach(
         (incarnation, node) -> {
@@ -208,43 +244,67 @@ final class FailureDetector implements AutoCloseable {
     }
     Liveness node = getLiveness(incarnation);
     long startNanos = loop.getNanoTime();
-    node.probes.add(
-        ReplicaProbe.start(
-            loop,
-            network,
-            member,
-            isAlive -> {
-              if (!isAlive) {
-                // A later failure may be a connect timeout, which a pause of either node can cause.
-                if (loop.getNanoTime() - startNanos
-                    < Duration.ofMillis(PROBE_TIMEOUT_MS).toNanos()) {
-                  fenceNode(incarnation, "its process has ended");
-                }
-              } else if (!node.isDisconnected) {
-                node.probeDeadlineMs = Long.MAX_VALUE;
-                node.cancelProbes();
-                node.deadlineMs = Math.max(node.deadlineMs, clockMs + SILENCE_TIMEOUT_MS);
-              }
-            }));
+    var listener =
+        new EchoProbe.Listener() {
+          @Override
+          public void onAnswer(Incarnation responder) {
+            if (!responder.equals(incarnation)) {
+              onClose();
+            } else if (!node.isDisconnected) {
+              node.probeDeadlineMs = Long.MAX_VALUE;
+              node.cancelProbes();
+              node.deadlineMs = Math.max(node.deadlineMs, clockMs + SILENCE_TIMEOUT_MS);
+            }
+          }
+
+          @Override
+          public void onClose() {
+            // A later failure may be a connect timeout, which a pause of either node can cause.
+            if (loop.getNanoTime() - startNanos < Duration.ofMillis(PROBE_TIMEOUT_MS).toNanos()) {
+              fenceNode(incarnation, "its process has ended");
+            }
+          }
+        };
+    node.probes.add(EchoProbe.start(loop, network, member.descriptor().address(), listener));
   }
 
   private Liveness getLiveness(Incarnation incarnation) {
     return nodes.computeIfAbsent(
         incarnation,
-        _ -> new Liveness(clockMs + WARM_UP_DURATION_MS, clockMs + WARM_UP_TIMEOUT_MS));
+        _ ->
+            new Liveness(
+                clockMs + SilenceMonitor.WARM_UP_DURATION_MS, clockMs + WARM_UP_TIMEOUT_MS));
+  }
+
+  private boolean isAlive(Incarnation incarnation) {
+    Liveness node = nodes.get(incarnation);
+    return node != null
+        && node.hasSentMessage
+        && !node.isDisconnected
+        && clockMs - node.lastMessageMs < MAX_HEARTBEAT_GAP_MS;
   }
 
   private boolean isResponsive(Incarnation incarnation) {
     Liveness node = nodes.get(incarnation);
     return node != null
+        && isAlive(incarnation)
         && clockMs >= node.blockedUntilMs
-        && clockMs - node.lastMessageMs < SILENCE_TIMEOUT_MS / 2;
+        && clockMs - node.lastGapEndMs >= MAX_HEARTBEAT_GAP_MS;
   }
 
   private void fenceExpiredNodes() {
     clockMs += TICK_MS;
     problems.removeExpiredReports();
-    partitions.resolvePartition(this::isResponsive);
+    handover.offerSuccessors(silences.checkNodes(clockMs));
+    if (handover.isInProgress()) {
+      return;
+    }
+    quarantine.admitNodes();
+    var candidates = new HashSet<>(clients.checkWorkers(clockMs, this::isResponsive));
+    Optional<Incarnation> cutOffNode = partitions.resolvePartition(this::isResponsive);
+    cutOffNode.ifPresent(candidates::add);
+    cutOffNode.ifPresent(this::handOverIfLocal);
+    prepareEvictions(candidates);
     var likelyFailures = new HashSet<Incarnation>();
     for (var entry : List.copyOf(nodes.entrySet())) {
       Liveness node = entry.getValue();
@@ -265,6 +325,28 @@ final class FailureDetector implements AutoCloseable {
     if (!likelyFailures.isEmpty()) {
       likelyFailures.forEach(this::suspectZoneOf);
       onLikelyFailure.accept(likelyFailures);
+    }
+  }
+
+  /** A leader that is cut off could not seal its own log, or reach its tasks' next owners. */
+  private void handOverIfLocal(Incarnation cutOffNode) {
+    Member cutOff = Objects.requireNonNull(membership.getMember(cutOffNode.node()));
+    if (cutOff.descriptor().address().equals(network.getAddress())) {
+      var successors = new TreeMap<NodeId, List<NodeId>>();
+      membership.getMembers().stream()
+          .filter(member -> member.descriptor().isCoordinator())
+          .map(Member::getIncarnation)
+          .filter(other -> isResponsive(other) && partitions.listCutOffPeers(other).isEmpty())
+          .forEach(other -> successors.put(other.node(), partitions.listCutOffPeers(cutOffNode)));
+      handover.offerSuccessors(successors);
+    }
+  }
+
+  private void prepareEvictions(Set<Incarnation> candidates) {
+    Set<Incarnation> previous = likelyEvictions;
+    likelyEvictions = candidates;
+    if (!previous.containsAll(likelyEvictions)) {
+      onLikelyFailure.accept(likelyEvictions);
     }
   }
 

@@ -13,6 +13,7 @@ import dev.ebb.cluster.metadata.LogCommand;
 import dev.ebb.cluster.metadata.Member;
 import dev.ebb.cluster.metadata.NodeDescriptor;
 import dev.ebb.cluster.metadata.Ownership;
+import dev.ebb.coordinator.failure.LeadershipHandover;
 import dev.ebb.coordinator.latency.SlowLinkDetector;
 import dev.ebb.coordinator.state.ClusterState;
 import dev.ebb.coordinator.state.Membership;
@@ -77,6 +78,7 @@ final class Leader implements AutoCloseable {
       Proposer proposer,
       UsageMeter usage,
       CoordinatorConfig config,
+      LeadershipHandover handover,
       @Nullable NodeId previousLeader) {
     this.loop = environment.loop();
     this.state = state;
@@ -89,7 +91,7 @@ final class Leader implements AutoCloseable {
     tableLoads = new TableLoads(announced.deployment());
     planner = createPlannerRunner();
     var fencer = new Fencer(proposer);
-    detector = new FailureDetector(loop, network, membership, fencer, previousLeader);
+    detector = new FailureDetector(loop, network, state, fencer, handover, previousLeader);
     slowLinks = new SlowLinkDetector(config.latencyLimit());
     sessions =
         new Sessions(
@@ -269,8 +271,12 @@ final class Leader implements AutoCloseable {
         .checkReports(reports.getReportsByWorker())
         .ifPresent(
             slow ->
-                detector.evictWorker(
-                    slow.worker(), slow.replicas(), "its commits take " + slow.commitMs() + " ms"));
+                detector
+                    .getQuarantine()
+                    .evictUntilReachable(
+                        slow.worker(),
+                        slow.replicas(),
+                        "its commits take " + slow.commitMs() + " ms"));
   }
 
   private void runMaintenance() {

@@ -138,6 +138,7 @@ final class Sessions implements Receiver<ControlMessage>, AutoCloseable {
   }
 
   void broadcast(ClusterState.Changes changes) {
+    detector.getClientReachability().recordRoutes(changes.routes());
     changes.members().forEach(member -> changedMembers.put(member.getNodeId(), member));
     changes.routes().forEach(route -> changedRoutes.put(route.task(), route));
     scheduleFlush();
@@ -155,7 +156,9 @@ final class Sessions implements Receiver<ControlMessage>, AutoCloseable {
       return;
     }
     session.isIdle = false;
-    if (session.incarnation != null) {
+    // A node that no longer hears the leader stops its heartbeats, but not its other messages.
+    if (session.incarnation != null
+        && (message instanceof Heartbeat || message instanceof ControlMessage.Blocked)) {
       detector.recordMessage(session.incarnation);
     }
     handleRequest(session, message);
@@ -184,7 +187,7 @@ final class Sessions implements Receiver<ControlMessage>, AutoCloseable {
     sessions.put(session.connection, session);
     if (session.incarnation != null) {
       sessionsByNode.computeIfAbsent(session.incarnation, _ -> new ArrayList<>()).add(session);
-      detector.recordMessage(session.incarnation);
+      detector.recordSubscription(session.incarnation);
     }
     List<Member> members = List.copyOf(state.getMembership().getMembers());
     session.connection.send(
@@ -194,7 +197,7 @@ final class Sessions implements Receiver<ControlMessage>, AutoCloseable {
             state.getDeploymentState().getCandidate(),
             session.incarnation == null
                 ? List.of()
-                : detector.listCutOffPeers(session.incarnation.node()),
+                : detector.getQuarantine().listCutOffPeers(session.incarnation.node()),
             createUpdate(members, state.getOwnerships().listRoutes(), List.of())));
     if (loadingTables != null) {
       session.connection.send(loadingTables);
@@ -211,11 +214,13 @@ final class Sessions implements Receiver<ControlMessage>, AutoCloseable {
       }
       case Report report when session.incarnation != null ->
           onReport.accept(session.incarnation, report);
-      case ControlMessage.Unreachable(Incarnation peer) when session.incarnation != null ->
-          detector.recordUnreachable(session.incarnation, peer);
+      case ControlMessage.Unreachable report when session.incarnation != null ->
+          detector.recordUnreachable(session.incarnation, report);
       case ControlMessage.Suspect(Incarnation replica, long silenceMs)
           when session.incarnation != null ->
           detector.recordSuspicion(replica, silenceMs);
+      case ControlMessage.ClientActivity activity when session.incarnation != null ->
+          detector.getClientReachability().recordActivity(session.incarnation, activity);
       case ControlMessage.MigrationAborted abort -> onAbort.accept(abort);
       case ControlMessage.Blocked(String call) when session.incarnation != null ->
           detector.recordBlockingCall(session.incarnation, call);
@@ -224,7 +229,7 @@ final class Sessions implements Receiver<ControlMessage>, AutoCloseable {
       // Only the leader begins a term. After any other, it would never serve again.
       case Submit(_, Command.BeginTerm _) -> refuseRequest(session, message);
       case Submit submit when proposer.getQueueLength() < MAX_QUEUED_COMMANDS ->
-          proposer.propose(submit.command(), outcome -> reportOutcome(session, submit, outcome));
+          proposeCommand(session, submit);
       case DescribeLog(long id, Incarnation writer) ->
           respond(session, new Response.LogResponse(id, state.getLog(writer)));
       case ControlMessage.QueryCatalog(long id, CatalogQuery query) ->
@@ -245,6 +250,25 @@ final class Sessions implements Receiver<ControlMessage>, AutoCloseable {
         }
       }
       default -> refuseRequest(session, message);
+    }
+  }
+
+  private void proposeCommand(Session session, Submit submit) {
+    Runnable proposal =
+        () ->
+            proposer.propose(submit.command(), outcome -> reportOutcome(session, submit, outcome));
+    if (submit.command() instanceof Command.Join join) {
+      detector
+          .getQuarantine()
+          .whenAdmitted(
+              join.descriptor(),
+              () -> {
+                if (session.connection.isOpen()) {
+                  proposal.run();
+                }
+              });
+    } else {
+      proposal.run();
     }
   }
 

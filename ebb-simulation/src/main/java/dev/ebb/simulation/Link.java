@@ -1,17 +1,22 @@
 package dev.ebb.simulation;
 
+import dev.ebb.cluster.io.Cancellable;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntSupplier;
 
-/** The path from one host to another, which can be blocked or slowed. */
+/** The path from one host to another, which can be blocked or slowed, or lose large packets. */
 final class Link {
   private static final long DELAY_NANOS = 100_000;
+
+  private static final int MAX_SMALL_PACKET_BYTES = 1400;
 
   final String sourceHost;
   final String targetHost;
   private final Scheduler scheduler;
-  private final List<Runnable> heldArrivals = new ArrayList<>();
+  private final List<Runnable> heldTransmissions = new ArrayList<>();
   private int blockCount;
+  private int largePacketBlockCount;
   private long extraDelayNanos;
 
   Link(Scheduler scheduler, String sourceHost, String targetHost) {
@@ -22,11 +27,17 @@ final class Link {
 
   /** Runs {@code arrival} after a random delay, once the link is not blocked. */
   void transmit(Runnable arrival) {
+    transmit(() -> 0, arrival);
+  }
+
+  /** {@code sizeBytes} gives the size of the frame that is next to arrive. */
+  void transmit(IntSupplier sizeBytes, Runnable arrival) {
     scheduler.schedule(
         scheduler.drawDelay(DELAY_NANOS) + scheduler.drawUpTo(extraDelayNanos),
         () -> {
-          if (blockCount > 0) {
-            heldArrivals.add(arrival);
+          if (blockCount > 0
+              || (largePacketBlockCount > 0 && sizeBytes.getAsInt() > MAX_SMALL_PACKET_BYTES)) {
+            heldTransmissions.add(() -> transmit(sizeBytes, arrival));
           } else {
             arrival.run();
           }
@@ -40,9 +51,17 @@ final class Link {
 
   void unblock() {
     if (--blockCount == 0) {
-      heldArrivals.forEach(this::transmit);
-      heldArrivals.clear();
+      repeatTransmissions();
     }
+  }
+
+  /** Stalls each stream at its first large frame, until the result is cancelled. */
+  Cancellable blockLargePackets() {
+    largePacketBlockCount++;
+    return () -> {
+      largePacketBlockCount--;
+      repeatTransmissions();
+    };
   }
 
   boolean isBlocked() {
@@ -51,5 +70,10 @@ final class Link {
 
   void addMaxDelay(long nanos) {
     extraDelayNanos += nanos;
+  }
+
+  private void repeatTransmissions() {
+    heldTransmissions.forEach(Runnable::run);
+    heldTransmissions.clear();
   }
 }

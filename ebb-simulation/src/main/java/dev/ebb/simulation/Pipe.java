@@ -74,6 +74,7 @@ final class Pipe {
   /** Each arrival takes the oldest frame, so random delays never reorder the stream. */
   private void transmitNext(Reader target) {
     link.transmit(
+        () -> frames.isEmpty() ? 0 : frames.element().map(frame -> frame.length).orElse(0),
         () -> {
           if (!frames.isEmpty()) {
             frames.remove().ifPresentOrElse(target::onFrame, target::onEnd);

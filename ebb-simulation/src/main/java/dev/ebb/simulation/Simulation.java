@@ -94,6 +94,11 @@ public final class Simulation {
     return link::unblock;
   }
 
+  /** Models an MTU black hole in one direction. Cancel the result once to end it. */
+  public Cancellable blockLargePackets(Machine source, Machine target) {
+    return fabric.getLink(source.getHost(), target.getHost()).blockLargePackets();
+  }
+
   public boolean isLinkBlocked(Machine source, Machine target) {
     return fabric.getLink(source.getHost(), target.getHost()).isBlocked();
   }

@@ -24,6 +24,7 @@ import dev.ebb.worker.Worker;
 import dev.ebb.worker.serving.RoutingTopicService;
 import java.io.IOException;
 import java.security.SecureRandom;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
@@ -112,6 +113,12 @@ final class Node {
     stopped.join();
     while (isLeaving) {
       LockSupport.park(); // The shutdown ends the process, which must not join again meanwhile.
+    }
+    // A quarantine may delay the next join for minutes.
+    if (workerRole != null) {
+      workerRole.disconnectClients();
+    } else {
+      Objects.requireNonNull(bootstrapGateway).stopServing();
     }
     CompletableFuture.runAsync(replica::close, replicaLoop).join();
     LOG.info("{} is fenced, and will join again", self);

@@ -153,6 +153,10 @@ final class WorkerRole {
     return gateway.awaitOneWayRequests();
   }
 
+  void disconnectClients() {
+    gateway.stopServing();
+  }
+
   /** Starts the worker of one incarnation, and serves its topics. Call it on the loop. */
   Worker startWorker(ControlPlane controlPlane) {
     var worker =

@@ -134,9 +134,6 @@ record PrivateControlPlane(
   public void reportAbort(ControlMessage.MigrationAborted abort) {}
 
   @Override
-  public void suspectPeer(Incarnation peer) {}
-
-  @Override
   public WatchdogSession openWatchdogSession(EventLoop otherLoop) {
     throw new UnsupportedOperationException("a private cluster has only one loop");
   }

@@ -43,8 +43,8 @@ public sealed interface ControlMessage {
 
   record Report(WorkerReport report, BilledUsage usage) implements ControlMessage {}
 
-  /** Reports that {@code peer} answers no probe. It is repeated at every heartbeat. */
-  record Unreachable(Incarnation peer) implements ControlMessage {}
+  /** Reports that {@code peer} has answered no probe for {@code silenceMs}. It is repeated. */
+  record Unreachable(Incarnation peer, long silenceMs) implements ControlMessage {}
 
   /** Reports that a log's {@code replica} has not answered its writer for {@code silenceMs}. */
   record Suspect(Incarnation replica, long silenceMs) implements ControlMessage {}
@@ -60,7 +60,7 @@ public sealed interface ControlMessage {
   /**
    * The leader's first message, whose {@code content} has every member and route.
    *
-   * @param cutOffPeers the workers from which the subscriber was cut off when it was last fenced
+   * @param cutOffPeers the nodes from which the subscriber was cut off when it was last fenced
    */
   record View(
       String clusterId,
@@ -131,4 +131,13 @@ public sealed interface ControlMessage {
 
   /** Every coordinator's answer to {@link Subscribe}, which it repeats after each change. */
   record Coordinators(Map<NodeId, Address> addresses) implements ControlMessage {}
+
+  /**
+   * Reports that Kafka clients have reached a worker since its previous heartbeat.
+   *
+   * @param refreshingClients some of those that asked for metadata on an established connection
+   */
+  record ClientActivity(List<Client> refreshingClients) implements ControlMessage {
+    public record Client(String host, String id) {}
+  }
 }

@@ -1,6 +1,5 @@
 package dev.ebb.cluster.control;
 
-import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.catalog.CatalogAnswer;
 import dev.ebb.cluster.catalog.CatalogClient;
@@ -70,11 +69,11 @@ public interface ControlPlane extends MetadataClient, CatalogClient {
   /** Sends {@code problem} to the leader, or discards it if there is none. */
   void reportProblem(ControlMessage.Problem problem);
 
+  /** Sends {@code activity} to the leader, or discards it if there is none. */
+  default void reportClientActivity(ControlMessage.ClientActivity activity) {}
+
   /** Sends {@code abort} to the leader, or discards it if there is none. */
   void reportAbort(ControlMessage.MigrationAborted abort);
-
-  /** Probes {@code peer}, and tells the leader for as long as it does not answer. */
-  void suspectPeer(Incarnation peer);
 
   /** Opens another session of this incarnation. Call it on {@code otherLoop}. */
   WatchdogSession openWatchdogSession(EventLoop otherLoop);

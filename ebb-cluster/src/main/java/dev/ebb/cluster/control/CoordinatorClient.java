@@ -46,15 +46,13 @@ import org.jspecify.annotations.Nullable;
 
 /** A node's membership in the cluster, and its copy of the members and routes. */
 public final class CoordinatorClient implements ControlPlane, AutoCloseable {
-  /** Every released worker joins again, so a scale-in would otherwise connect all pairs. */
-  private static final int MAX_SAMPLED_WORKERS = 16;
-
   private final EventLoop loop;
   private final NodeDescriptor descriptor;
   private final Network network;
   private final CoordinatorList coordinators;
   private final LeaderConnection leader;
   private final PeerProber prober;
+  private final RejoinCheck rejoinCheck;
   private final SortedMap<NodeId, Member> members = new TreeMap<>();
   private final Map<TaskId, Route> routes = new HashMap<>();
   private final Map<TaskId, Route> pendingRoutes = new LinkedHashMap<>();
@@ -81,9 +79,8 @@ public final class CoordinatorClient implements ControlPlane, AutoCloseable {
     this.leader =
         new LeaderConnection(
             loop, network, coordinators, descriptor.incarnation(), this::handleMessage);
-    this.prober =
-        new PeerProber(
-            loop, network, this, peer -> leader.send(new ControlMessage.Unreachable(peer)));
+    this.prober = new PeerProber(loop, network, this, leader::send);
+    this.rejoinCheck = new RejoinCheck(loop, network, this, leader::send);
   }
 
   /**
@@ -104,7 +101,9 @@ public final class CoordinatorClient implements ControlPlane, AutoCloseable {
           var client = new CoordinatorClient(loop, network, coordinators, descriptor);
           loop.whenSucceeded(
               client.firstView,
-              _ -> client.whenWorkersReached(() -> client.submitJoin(isStandby, joined)));
+              view ->
+                  client.rejoinCheck.start(
+                      descriptor, view.cutOffPeers(), () -> client.submitJoin(isStandby, joined)));
         });
     return joined;
   }
@@ -245,13 +244,27 @@ public final class CoordinatorClient implements ControlPlane, AutoCloseable {
   }
 
   @Override
+  public void reportClientActivity(ControlMessage.ClientActivity activity) {
+    if (leader.isLeaderResponsive()) {
+      leader.send(activity);
+    }
+  }
+
+  @Override
   public void reportAbort(ControlMessage.MigrationAborted abort) {
     leader.send(abort);
   }
 
   @Override
   public void suspectPeer(Incarnation peer) {
-    prober.probe(peer);
+    if (!isClosed && !peer.equals(descriptor.incarnation())) {
+      prober.suspectPeer(peer);
+    }
+  }
+
+  @Override
+  public void clearSuspicion(Incarnation peer) {
+    prober.clearSuspicion(peer);
   }
 
   @Override
@@ -269,32 +282,9 @@ public final class CoordinatorClient implements ControlPlane, AutoCloseable {
   public void close() {
     isClosed = true;
     prober.close();
+    rejoinCheck.close();
     leader.close();
     requests.clear();
-  }
-
-  /** A worker that was fenced for a partition would get its tasks back, and stall them again. */
-  private void whenWorkersReached(Runnable callback) {
-    Member previous = members.get(descriptor.incarnation().node());
-    List<Member> running = members.values().stream().filter(Member::isRunning).toList();
-    // A single node cannot keep a log, so it needs this one whatever the links are.
-    if (descriptor.isWorker()
-        && previous != null
-        && previous.status() == Member.Status.FENCED
-        && running.size() >= 2) {
-      List<Member> workers =
-          running.stream().filter(member -> member.descriptor().isWorker()).toList();
-      int stride = Math.ceilDiv(workers.size(), MAX_SAMPLED_WORKERS);
-      for (int index = 0; index < workers.size(); index++) {
-        Member worker = workers.get(index);
-        if (firstView.resultNow().cutOffPeers().contains(worker.getNodeId())) {
-          prober.probeUntilStable(worker.getIncarnation());
-        } else if ((index + previous.generation()) % stride == 0) {
-          prober.probe(worker.getIncarnation());
-        }
-      }
-    }
-    prober.whenAllReached(callback);
   }
 
   private void submitJoin(boolean isStandby, CompletableFuture<CoordinatorClient> joined) {
@@ -388,7 +378,7 @@ public final class CoordinatorClient implements ControlPlane, AutoCloseable {
       notifyListeners(Listener::onFenced);
     }
     if (haveMembersChanged) {
-      prober.removeFinishedProbes();
+      rejoinCheck.removeFinishedChecks();
       notifyListeners(Listener::onMembersChanged);
     }
     if (!changedRoutes.isEmpty()) {

@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads and changes the cluster's metadata. Calls and completions are on the client's loop. */
 public interface MetadataClient {
+  /** How long traffic to a peer may stall before its sender calls {@link #suspectPeer}. */
+  Duration STALL_TIMEOUT = Duration.ofMillis(500);
+
   /** Returns the latest known incarnation of every node, fenced ones too, by ascending id. */
   Collection<Member> getMembers();
 
@@ -32,6 +35,12 @@ public interface MetadataClient {
 
   /** Asks the leader to check on a log's {@code replica}. Only a node's own session can. */
   default void reportSilentReplica(Incarnation replica, Duration silence) {}
+
+  /** Probes {@code peer}, to which traffic has stalled, and tells the leader while it is silent. */
+  default void suspectPeer(Incarnation peer) {}
+
+  /** Stops probing {@code peer}, since traffic to it progresses again. */
+  default void clearSuspicion(Incarnation peer) {}
 
   /** Submits {@code command}, and retries until its outcome is known. The future never fails. */
   CompletableFuture<Outcome> submit(Command command);

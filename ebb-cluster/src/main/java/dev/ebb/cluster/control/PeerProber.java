@@ -1,166 +1,111 @@
 package dev.ebb.cluster.control;
 
-import dev.ebb.api.codec.Codecs;
-import dev.ebb.cluster.Address;
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.io.Cancellable;
-import dev.ebb.cluster.io.Connection;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.Network;
-import dev.ebb.cluster.io.Protocol;
-import dev.ebb.cluster.io.Receiver;
 import dev.ebb.cluster.metadata.Member;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tests whether this node reaches certain other members. Only suspected ones are probed, since
- * probing all pairs would cost more messages than the pipeline.
+ * Tells a broken link from a slow peer, when traffic to that peer has stalled. Only suspected peers
+ * are probed, since probing all pairs would cost more messages than the pipeline. It counts its own
+ * ticks, so that a pause of this node is not held against a peer.
  */
 final class PeerProber implements AutoCloseable {
-  private static final int PERIODS_UNTIL_UNREACHABLE = 6;
+  private static final long TICK_MS = 250;
+  private static final long RETRY_INTERVAL_MS = 500;
+  private static final long MIN_REPORTED_SILENCE_MS = 500;
 
-  /** A link that loses one packet in ten practically never has so many fast echoes in a row. */
-  private static final int STABLE_ECHO_COUNT = 100;
+  /** A slow link has this many retry intervals to answer a probe. */
+  private static final int MAX_OPEN_PROBES_PER_PEER = 10;
 
-  /** Below the 200 ms that Linux takes to retransmit a packet. */
-  private static final long MAX_ECHO_NANOS = Duration.ofMillis(100).toNanos();
+  /** An overload stalls all links at once, and must not be worsened by probes. */
+  private static final int MAX_NEW_PEERS_PER_TICK = 2;
 
-  /** After five minutes any answer suffices, since it may be the peer that is slow. */
-  private static final int MAX_UNSTABLE_PERIODS = 600;
-
-  /** A probe, which the peer sends back. */
-  sealed interface ProbeMessage {
-    Protocol<ProbeMessage> PROTOCOL =
-        new Protocol<>("probe", 2, Codecs.ofSealed(ProbeMessage.class));
-
-    record Echo() implements ProbeMessage {}
-  }
+  private static final int MAX_PROBED_PEERS = 16;
 
   private final EventLoop loop;
   private final Network network;
   private final MetadataClient metadata;
-  private final Consumer<Incarnation> onUnreachable;
-  private final Cancellable listener;
-  private final Cancellable timer;
-  private final Map<Incarnation, Probe> probes = new LinkedHashMap<>();
-  private @Nullable Runnable onAllReached;
+  private final Consumer<ControlMessage.Unreachable> reporter;
+  private final SequencedSet<Incarnation> queuedPeers = new LinkedHashSet<>();
+  private final Map<Incarnation, Silence> silences = new LinkedHashMap<>();
+  private @Nullable Cancellable timer;
 
-  /** Calls {@code onUnreachable} once per heartbeat interval for each peer that stays silent. */
+  private static final class Silence {
+    final Deque<EchoProbe> probes = new ArrayDeque<>();
+    long durationMs;
+  }
+
   PeerProber(
       EventLoop loop,
       Network network,
       MetadataClient metadata,
-      Consumer<Incarnation> onUnreachable) {
+      Consumer<ControlMessage.Unreachable> reporter) {
     this.loop = loop;
     this.network = network;
     this.metadata = metadata;
-    this.onUnreachable = onUnreachable;
-    listener = network.listen(ProbeMessage.PROTOCOL, loop, Connection::send);
-    timer = loop.schedulePeriodically(ControlMessage.HEARTBEAT_INTERVAL, this::repeatProbes);
+    this.reporter = reporter;
   }
 
-  /** Probes {@code peer} until it answers or is fenced. */
-  void probe(Incarnation peer) {
-    startProbe(peer, 0);
-  }
-
-  /** Probes {@code peer} until its answers show neither loss nor delay, or it is fenced. */
-  void probeUntilStable(Incarnation peer) {
-    startProbe(peer, STABLE_ECHO_COUNT);
-  }
-
-  /** Runs {@code callback} once no probe is left. */
-  void whenAllReached(Runnable callback) {
-    onAllReached = callback;
-    removeFinishedProbes();
-  }
-
-  void removeFinishedProbes() {
-    for (Probe probe : List.copyOf(probes.values())) {
-      if (probe.isAnswered || metadata.findLiveMember(probe.peer) == null) {
-        probe.connection.close();
-        probes.remove(probe.peer);
-      }
+  /** Probes {@code peer} until it answers, is fenced, or is cleared. */
+  void suspectPeer(Incarnation peer) {
+    if (!silences.containsKey(peer) && queuedPeers.add(peer) && timer == null) {
+      timer = loop.schedule(Duration.ZERO, this::runTick);
     }
-    Runnable callback = onAllReached;
-    if (probes.isEmpty() && callback != null) {
-      onAllReached = null;
-      callback.run();
+  }
+
+  void clearSuspicion(Incarnation peer) {
+    queuedPeers.remove(peer);
+    Silence silence = silences.remove(peer);
+    if (silence != null) {
+      silence.probes.forEach(EchoProbe::cancel);
     }
   }
 
   @Override
   public void close() {
-    listener.cancel();
-    timer.cancel();
-    probes.values().forEach(probe -> probe.connection.close());
-    probes.clear();
-    onAllReached = null;
+    if (timer != null) {
+      timer.cancel();
+    }
+    List.copyOf(silences.keySet()).forEach(this::clearSuspicion);
   }
 
-  private void startProbe(Incarnation peer, int minFastEchoCount) {
+  private void runTick() {
+    int maxCount = Math.min(silences.size() + MAX_NEW_PEERS_PER_TICK, MAX_PROBED_PEERS);
+    while (!queuedPeers.isEmpty() && silences.size() < maxCount) {
+      silences.put(queuedPeers.removeFirst(), new Silence());
+    }
+    timer = silences.isEmpty() ? null : loop.schedule(Duration.ofMillis(TICK_MS), this::runTick);
+    new LinkedHashMap<>(silences).forEach(this::probePeer);
+  }
+
+  private void probePeer(Incarnation peer, Silence silence) {
     Member member = metadata.findLiveMember(peer);
-    if (member != null) {
-      probes.computeIfAbsent(
-          peer, _ -> new Probe(peer, member.descriptor().address(), minFastEchoCount));
+    if (member == null) {
+      clearSuspicion(peer);
+      return;
     }
-  }
-
-  private void repeatProbes() {
-    for (Probe probe : probes.values()) {
-      if (++probe.periodCount >= PERIODS_UNTIL_UNREACHABLE) {
-        onUnreachable.accept(probe.peer);
+    if (silence.durationMs % RETRY_INTERVAL_MS == 0) {
+      if (silence.probes.size() == MAX_OPEN_PROBES_PER_PEER) {
+        silence.probes.remove().cancel();
       }
-      // A new connection avoids TCP's backoff once a partition has ended.
-      if (!probe.connection.isOpen() || probe.periodCount % PERIODS_UNTIL_UNREACHABLE == 0) {
-        probe.connection.close();
-        probe.connection = probe.openConnection();
-      }
+      silence.probes.add(
+          EchoProbe.start(loop, network, member.descriptor().address(), _ -> clearSuspicion(peer)));
     }
-  }
-
-  private final class Probe implements Receiver<ProbeMessage> {
-    final Incarnation peer;
-    final Address address;
-    final int minFastEchoCount;
-    Connection<ProbeMessage> connection;
-    int periodCount;
-    int fastEchoCount;
-    long sendNanos;
-    boolean isAnswered;
-
-    Probe(Incarnation peer, Address address, int minFastEchoCount) {
-      this.peer = peer;
-      this.address = address;
-      this.minFastEchoCount = minFastEchoCount;
-      connection = openConnection();
+    if (silence.durationMs >= MIN_REPORTED_SILENCE_MS) {
+      reporter.accept(new ControlMessage.Unreachable(peer, silence.durationMs));
     }
-
-    Connection<ProbeMessage> openConnection() {
-      var opened = network.connect(address, ProbeMessage.PROTOCOL, loop, this);
-      sendEcho(opened);
-      return opened;
-    }
-
-    void sendEcho(Connection<ProbeMessage> target) {
-      sendNanos = loop.getNanoTime();
-      target.send(new ProbeMessage.Echo());
-    }
-
-    @Override
-    public void onMessage(Connection<ProbeMessage> source, ProbeMessage message) {
-      fastEchoCount = loop.getNanoTime() - sendNanos < MAX_ECHO_NANOS ? fastEchoCount + 1 : 0;
-      if (fastEchoCount < minFastEchoCount && periodCount < MAX_UNSTABLE_PERIODS) {
-        sendEcho(source);
-      } else {
-        isAnswered = true;
-        removeFinishedProbes();
-      }
-    }
+    silence.durationMs += TICK_MS;
   }
 }

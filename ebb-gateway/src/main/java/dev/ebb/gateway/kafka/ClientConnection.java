@@ -5,6 +5,7 @@ import dev.ebb.gateway.Limits;
 import dev.ebb.gateway.MemoryBudget;
 import dev.ebb.gateway.handler.Authenticator;
 import dev.ebb.gateway.handler.Exchange;
+import dev.ebb.worker.topic.ClientObserver;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -39,6 +40,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   private static final Logger LOG = LoggerFactory.getLogger(ClientConnection.class);
   private static final int SIZE_AND_API_KEY_BYTES = Integer.BYTES + Short.BYTES;
 
+  /** A client asks for metadata several times while it starts. */
+  private static final long STARTUP_NANOS = Duration.ofSeconds(3).toNanos();
+
   private final EventLoop loop;
   private final Channel channel;
   private final ClientSession session;
@@ -46,7 +50,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   private final MemoryBudget budget;
   private final ConnectionTimeouts timeouts;
   private final ProducerPacer pacer;
+  private final ClientObserver observer;
   private final long id;
+  private final long openNanos;
 
   /** The exchanges whose responses have not been passed to the channel, in request order. */
   private final Deque<PendingExchange> exchanges = new ArrayDeque<>();
@@ -79,12 +85,15 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
       ClientSession session,
       RequestParser parser,
       MemoryBudget budget,
+      ClientObserver observer,
       Function<Runnable, ProducerPacer> pacerFactory) {
     this.session = session;
     this.loop = loop;
     this.channel = channel;
     this.parser = parser;
     this.budget = budget;
+    this.observer = observer;
+    this.openNanos = loop.getNanoTime();
     this.timeouts = new ConnectionTimeouts(budget);
     this.pacer = pacerFactory.apply(this::scheduleResume);
     this.id = loop.getRandom().nextLong();
@@ -93,6 +102,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     isSilent = false;
+    observer.onBytesReceived();
     timeouts.onBytesReceived(((ByteBuf) message).readableBytes());
     input =
         ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(context.alloc(), input, (ByteBuf) message);
@@ -271,6 +281,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
       exchanges.getLast().interrupt();
     }
     var exchange = new PendingExchange(request.header(), request.version(), reservation);
+    if (request.header().apiKey() == ApiKeys.METADATA
+        && loop.getNanoTime() - openNanos > STARTUP_NANOS) {
+      observer.onMetadataRefresh(exchange.getClientHost(), exchange.getClientId());
+    }
     if (request.content().hasResponse()) {
       pacer.addRequest(request.content());
       exchanges.add(exchange);

@@ -143,6 +143,7 @@ public final class KafkaGateway implements AutoCloseable {
                       new ClientSession(channel, unauthenticatedChannels, users),
                       parser,
                       budget,
+                      service.getClientObserver(),
                       onReleased ->
                           new ProducerPacer(
                               loop,
@@ -161,15 +162,23 @@ public final class KafkaGateway implements AutoCloseable {
     return result;
   }
 
+  /** Disconnects clients until the next {@link #serve}, so that none gets outdated metadata. */
+  public void stopServing() {
+    runOnLoop(
+        () -> {
+          connectionFactory = null;
+          forEachConnection(ClientConnection::close);
+        });
+  }
+
   /** Closes the port and all connections. */
   @Override
   public void close() {
     timeoutCheck.cancel();
     isolationCheck.cancel();
+    stopServing();
     runOnLoop(
         () -> {
-          connectionFactory = null;
-          forEachConnection(ClientConnection::close);
           var _ = listener.close();
         });
   }

@@ -1,6 +1,7 @@
 package dev.ebb.log.replica;
 
 import dev.ebb.cluster.Incarnation;
+import dev.ebb.cluster.control.EchoServer;
 import dev.ebb.cluster.control.MetadataClient;
 import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.Disk;
@@ -21,6 +22,7 @@ public final class LogReplica implements AutoCloseable {
   private final SegmentTable segments;
   private final Cancellable appendListener;
   private final Cancellable recoveryListener;
+  private final Cancellable echoListener;
   private @Nullable SegmentCollector collector;
   private boolean isClosed;
 
@@ -43,6 +45,7 @@ public final class LogReplica implements AutoCloseable {
     recoveryListener =
         network.listen(
             RecoveryMessage.PROTOCOL, loop, new RecoveryService(loop, network, segments, self));
+    echoListener = EchoServer.listen(loop, network, self);
   }
 
   /**
@@ -64,6 +67,7 @@ public final class LogReplica implements AutoCloseable {
     isClosed = true;
     appendListener.cancel();
     recoveryListener.cancel();
+    echoListener.cancel();
     if (collector != null) {
       collector.close();
     }

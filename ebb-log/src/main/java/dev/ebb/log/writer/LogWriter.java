@@ -39,6 +39,7 @@ public final class LogWriter implements AutoCloseable {
   private final Peers peers;
   private final Spares spares;
   private final NewMembers newMembers;
+  private final StallReporter stalls;
   private final LagDetector lagDetector = new LagDetector();
   private final ArrayDeque<Entry> unsentEntries = new ArrayDeque<>();
   private final DurableEndRecorder recorder;
@@ -73,6 +74,7 @@ public final class LogWriter implements AutoCloseable {
     this.onDurable = onDurable;
     slowestReplica = self.node();
     newMembers = new NewMembers(self);
+    stalls = new StallReporter(metadata);
     peers = new Peers(loop, network, metadata, new PeerListener());
     spares = new Spares(loop, metadata, self, peers, this::getPlacement, this::advance);
     ticker = loop.schedule(LagDetector.TICK, this::onTick);
@@ -95,6 +97,7 @@ public final class LogWriter implements AutoCloseable {
     }
     if (durableEndIndex == nextIndex) {
       scheduleTick(LagDetector.TICK);
+      stalls.recordProgress(loop.getNanoTime());
     }
     unsentEntries.add(entry);
     unacknowledgedBytes += byteCount;
@@ -155,6 +158,7 @@ public final class LogWriter implements AutoCloseable {
           lagDetector.findSlowReplicas(current, slow -> isReplaceable(current, slow))) {
         peers.reportFailure(replica, "it is slow to acknowledge entries");
       }
+      stalls.checkSegment(current, loop.getNanoTime());
     }
     if (loop.getNanoTime() - lastPlanNanos >= PLAN_INTERVAL.toNanos()) {
       updatePlan();
@@ -266,6 +270,7 @@ public final class LogWriter implements AutoCloseable {
         slowestReplica = replica.node();
       }
       durableEndIndex = newEndIndex;
+      stalls.recordProgress(loop.getNanoTime());
       advance();
       onDurable.accept(newEndIndex);
       if (durableEndIndex == nextIndex) {

@@ -2,6 +2,7 @@ package dev.ebb.worker.handoff;
 
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.TaskId;
+import dev.ebb.cluster.control.MetadataClient;
 import dev.ebb.cluster.io.Connection;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.Receiver;
@@ -49,6 +50,7 @@ final class PeerLink implements Receiver<HandoffMessage>, Channel.Transmitter {
   private final EventLoop loop;
   private final Context context;
   private final long id;
+  private final Runnable onProgress;
   private final NodeId peer;
   private final boolean isRemote;
 
@@ -58,6 +60,7 @@ final class PeerLink implements Receiver<HandoffMessage>, Channel.Transmitter {
   private long refusalCount;
   private HandoffMessage.Ack latestAck;
   private long lastSendNanos;
+  private long lastAckNanos;
 
   /** By target, which then admits its slices together, and reads them from adjacent memory. */
   private final Map<TaskId, List<OpenSlice>> openSlices = new LinkedHashMap<>();
@@ -71,15 +74,18 @@ final class PeerLink implements Receiver<HandoffMessage>, Channel.Transmitter {
       Context context,
       NodeId peer,
       long id,
+      Runnable onProgress,
       Function<Receiver<HandoffMessage>, Connection<HandoffMessage>> connector) {
     this.context = context;
     this.peer = peer;
     this.id = id;
+    this.onProgress = onProgress;
     loop = context.loop;
     isRemote = !peer.equals(context.self);
     latestAck = new HandoffMessage.Ack(id, 0, 0, /* isPrompt= */ false);
 
     lastSendNanos = loop.getNanoTime();
+    lastAckNanos = lastSendNanos;
     connection = connector.apply(this);
   }
 
@@ -101,6 +107,13 @@ final class PeerLink implements Receiver<HandoffMessage>, Channel.Transmitter {
 
   boolean isWritable() {
     return connection.getQueuedBytes() < MAX_QUEUED_BYTES;
+  }
+
+  /** A slow link is not stalled, however many frames wait, as long as acks keep arriving. */
+  boolean isStalled(long nowNanos) {
+    return !framesInFlight.isEmpty()
+        && Math.min(nowNanos - framesInFlight.getFirst().sendNanos, nowNanos - lastAckNanos)
+            >= MetadataClient.STALL_TIMEOUT.toNanos();
   }
 
   boolean isHealthy(long nowNanos, long ackTimeoutNanos) {
@@ -226,7 +239,9 @@ final class PeerLink implements Receiver<HandoffMessage>, Channel.Transmitter {
       return;
     }
     if (isRemote) {
-      context.policy.recordAck(loop.getNanoTime() - framesInFlight.getFirst().sendNanos);
+      lastAckNanos = loop.getNanoTime();
+      context.policy.recordAck(lastAckNanos - framesInFlight.getFirst().sendNanos);
+      onProgress.run();
     }
     for (; receivedFrameCount < latestAck.frameCount(); receivedFrameCount++) {
       acknowledgeFrame(framesInFlight.removeFirst());

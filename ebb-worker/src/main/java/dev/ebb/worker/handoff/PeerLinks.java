@@ -30,7 +30,12 @@ final class PeerLinks implements AutoCloseable {
   private static final long FAILURE_RETENTION_NANOS = Duration.ofSeconds(10).toNanos();
 
   /** {@code path} is empty for a direct connection. */
-  private record Entry(Incarnation peer, List<NodeId> path, PeerLink link, long ackTimeoutNanos) {}
+  private record Entry(
+      Incarnation peer,
+      List<NodeId> path,
+      Incarnation firstHop,
+      PeerLink link,
+      long ackTimeoutNanos) {}
 
   private record Failures(int count, long lastNanos) {}
 
@@ -141,17 +146,22 @@ final class PeerLinks implements AutoCloseable {
     Incarnation peer = member.getIncarnation();
     Address address = member.descriptor().address();
     List<NodeId> path = choosePath(peer);
+    Incarnation firstHop =
+        path.isEmpty()
+            ? peer
+            : Objects.requireNonNull(control.getMember(path.get(1))).getIncarnation();
     var link =
         new PeerLink(
             context,
             peer.node(),
             // Relayed acks share bundles anyway, and so depend on no second path.
             path.isEmpty() ? loop.getRandom().nextLong() : HandoffMessage.NO_LINK_ID,
+            () -> control.clearSuspicion(firstHop),
             receiver ->
                 path.isEmpty()
                     ? network.connect(address, HandoffMessage.PROTOCOL, loop, receiver)
                     : tunnels.connect(path, receiver));
-    return new Entry(peer, path, link, ACK_TIMEOUTS.get(chooseAttempt(peer)).toNanos());
+    return new Entry(peer, path, firstHop, link, ACK_TIMEOUTS.get(chooseAttempt(peer)).toNanos());
   }
 
   private List<NodeId> choosePath(Incarnation peer) {
@@ -173,14 +183,14 @@ final class PeerLinks implements AutoCloseable {
     long minTimeoutNanos =
         Math.min(policy.getMinAckTimeoutNanos(), ACK_TIMEOUTS.getLast().toNanos());
     if (entry.link.isHealthy(nowNanos, Math.max(entry.ackTimeoutNanos, minTimeoutNanos))) {
+      if (entry.link.isStalled(nowNanos)) {
+        control.suspectPeer(entry.firstHop);
+      }
       return false;
     }
     entry.link.close();
-    if (entry.path.isEmpty()) {
-      control.suspectPeer(entry.peer);
-    } else {
-      Member firstHop = Objects.requireNonNull(control.getMember(entry.path.get(1)));
-      control.suspectPeer(firstHop.getIncarnation());
+    control.suspectPeer(entry.firstHop);
+    if (!entry.path.isEmpty()) {
       relayFailures.merge(
           entry.peer,
           new Failures(1, nowNanos),

@@ -12,6 +12,7 @@ import dev.ebb.worker.output.OutputPartition;
 import dev.ebb.worker.ownership.TaskTable;
 import dev.ebb.worker.task.Task;
 import dev.ebb.worker.task.WorkerMetrics;
+import dev.ebb.worker.topic.ClientObserver;
 import dev.ebb.worker.topic.FetchResult;
 import dev.ebb.worker.topic.InputSchedule;
 import dev.ebb.worker.topic.ProduceResult;
@@ -40,6 +41,7 @@ public final class WorkerTopicService extends RoutingTopicService implements Aut
 
   private final RetentionEnforcer retention;
   private final InputSchedule inputSchedule;
+  private final ClientActivityReporter clientActivity;
 
   public WorkerTopicService(
       EventLoop loop,
@@ -59,7 +61,13 @@ public final class WorkerTopicService extends RoutingTopicService implements Aut
     this.tracer = tracer;
     this.inputSchedule = inputSchedule;
 
+    clientActivity = new ClientActivityReporter(loop, control);
     retention = new RetentionEnforcer(loop, control, getPartitionsByTopic(), table::getTask);
+  }
+
+  @Override
+  public ClientObserver getClientObserver() {
+    return clientActivity;
   }
 
   @Override
@@ -74,6 +82,7 @@ public final class WorkerTopicService extends RoutingTopicService implements Aut
 
   @Override
   public void close() {
+    clientActivity.close();
     retention.close();
   }
 

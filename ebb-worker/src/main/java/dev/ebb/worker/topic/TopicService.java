@@ -18,6 +18,10 @@ public interface TopicService extends OutputReader {
   /** Returns whether the worker has lost contact with the cluster, so clients should leave it. */
   boolean isIsolated();
 
+  default ClientObserver getClientObserver() {
+    return ClientObserver.NONE;
+  }
+
   /** Returns whether the worker is giving up its tasks, and will then exit. */
   boolean isDraining();
 

@@ -38,6 +38,7 @@ class PeerLinkTest {
                 () -> {}),
             new NodeId(1),
             1,
+            () -> {},
             receiver ->
                 network.connect(
                     network.getAddress(), HandoffMessage.PROTOCOL, machine.getLoop(), receiver));

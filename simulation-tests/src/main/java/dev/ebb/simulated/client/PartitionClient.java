@@ -94,6 +94,7 @@ abstract class PartitionClient {
             topic,
             partition,
             service -> {
+              service.getClientObserver().onMetadataRefresh("test", topic.name());
               TopicService.Leader found = service.getLeader(topic, partition);
               if (found != null && lookupAttempt == attempt) {
                 timeout.cancel();

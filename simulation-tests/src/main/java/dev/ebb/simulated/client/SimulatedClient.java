@@ -56,6 +56,11 @@ public final class SimulatedClient {
     activeKeyCount = keyCount;
   }
 
+  /** Returns the number of events of each key, unacknowledged ones too. */
+  public int[] countSentEvents() {
+    return sentCounts.clone();
+  }
+
   /** Returns the number of acknowledged events of each key. */
   public int[] countAcknowledgedEvents() {
     int[] counts = sentCounts.clone();

@@ -91,10 +91,14 @@ final class ConsensusGroup {
     List<GroupMember> candidates =
         runningMembers.values().stream().filter(GroupMember::hasQuorum).toList();
     if (!candidates.isEmpty()) {
-      leader = candidates.get(simulation.getRandom().nextInt(candidates.size()));
-      term++;
-      LOG.info("{} wins the election for term {}", leader.node, term);
+      startTerm(candidates.get(simulation.getRandom().nextInt(candidates.size())));
     }
+  }
+
+  private void startTerm(GroupMember winner) {
+    leader = winner;
+    term++;
+    LOG.info("{} wins the election for term {}", winner.node, term);
   }
 
   private final class GroupMember implements Consensus {
@@ -141,6 +145,16 @@ final class ConsensusGroup {
     @Override
     public SortedMap<NodeId, Address> getMembers() {
       return addresses.get();
+    }
+
+    @Override
+    public CompletableFuture<Void> transferLeadership(NodeId successor) {
+      GroupMember next = runningMembers.get(successor);
+      if (!equals(leader) || next == null || !canReach(next) || !next.hasQuorum()) {
+        return CompletableFuture.failedFuture(new IOException(successor + " cannot take over"));
+      }
+      startTerm(next);
+      return CompletableFuture.completedFuture(null);
     }
 
     @Override

@@ -11,6 +11,7 @@ import dev.ebb.cluster.control.ControlPlane;
 import dev.ebb.cluster.control.CoordinatorClient;
 import dev.ebb.cluster.control.CoordinatorList;
 import dev.ebb.cluster.control.CpuTime;
+import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.Network;
 import dev.ebb.cluster.metadata.Member;
@@ -52,6 +53,8 @@ public final class SimulatedNode {
   private @Nullable PipelineVersions versions;
   private @Nullable WarmUpRunner warmUpRunner;
   private boolean isRunning;
+  private long processId;
+  private int clientBlockCount;
 
   SimulatedNode(SimulatedCluster cluster, NodeId id, boolean isCoordinator, boolean isWorker) {
     this.cluster = cluster;
@@ -94,10 +97,17 @@ public final class SimulatedNode {
     warmUpRunner = runner;
   }
 
+  /** Drops the requests of producers and consumers, until the result is cancelled. */
+  public Cancellable blockClients() {
+    clientBlockCount++;
+    return () -> clientBlockCount--;
+  }
+
   /** Starts the process, unless it is running. */
   public void start() {
     if (!isRunning) {
       isRunning = true;
+      processId++;
       if (isCoordinator) {
         startCoordinator();
       }
@@ -125,8 +135,12 @@ public final class SimulatedNode {
   /** Like {@link #call}. A worker that does not know the partition yet never answers. */
   public void callPartition(
       TopicService.TopicDescriptor topic, int partition, Consumer<TopicService> request) {
+    if (clientBlockCount > 0) {
+      return;
+    }
     call(
         service -> {
+          service.getClientObserver().onBytesReceived();
           if (service.getTopics().stream()
               .anyMatch(
                   known ->
@@ -254,7 +268,7 @@ public final class SimulatedNode {
         address,
         isWorker ? address : null,
         getZone(),
-        0,
+        processId,
         "",
         isWorker ? cluster.getConfig().cacheBytes() : 0,
         1L << 40,

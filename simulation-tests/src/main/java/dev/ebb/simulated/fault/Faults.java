@@ -72,6 +72,16 @@ public final class Faults {
     register("pause of " + node, duration, node.getMachine()::resume);
   }
 
+  /** Alternately pauses {@code node} for {@code pause}, and lets it run for as long. */
+  public void flapNode(SimulatedNode node, Duration pause, Duration duration) {
+    Runnable cycle = () -> pauseNode(node, pause);
+    register(
+        "flapping of " + node,
+        duration,
+        cluster.getLoop().schedulePeriodically(pause.multipliedBy(2), cycle)::cancel);
+    cycle.run();
+  }
+
   /** Holds the traffic between {@code node} and {@code peers} in both directions. */
   public void partitionNode(SimulatedNode node, List<SimulatedNode> peers, Duration duration) {
     blockLinks(List.of(node), peers, duration);
@@ -82,6 +92,12 @@ public final class Faults {
   public void blockLinks(
       List<SimulatedNode> sources, List<SimulatedNode> targets, Duration duration) {
     changeLinks("block", sources, targets, duration, simulation::blockLink);
+  }
+
+  /** Lets only small messages pass from {@code sources} to {@code targets}. */
+  public void blockLargePackets(
+      List<SimulatedNode> sources, List<SimulatedNode> targets, Duration duration) {
+    changeLinks("loss of large packets", sources, targets, duration, simulation::blockLargePackets);
   }
 
   public void delayLinks(
@@ -95,6 +111,10 @@ public final class Faults {
         targets,
         duration,
         (source, target) -> simulation.delayLink(source, target, maxDelay));
+  }
+
+  public void blockClients(SimulatedNode node, Duration duration) {
+    register("block from the clients to " + node, duration, node.blockClients()::cancel);
   }
 
   void resetConnections(SimulatedNode node) {

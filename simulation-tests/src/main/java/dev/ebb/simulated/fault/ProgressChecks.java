@@ -14,6 +14,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 
 /** Checks the progress that the cluster promises while one fault lasts, or while tasks are idle. */
@@ -67,6 +68,31 @@ final class ProgressChecks {
       default -> faults.crashNode(node, UNTIL_REPAIRED);
     }
     verifyOutputsArrive("without " + node, () -> false);
+  }
+
+  /** A node that keeps running must not stall the others, whichever of its links fail, and how. */
+  void verifyProgressDuringGrayFailure() {
+    waitForFullRedundancy();
+    RandomGenerator random = cluster.getSimulation().getRandom();
+    SimulatedNode node = random.nextInt(3) == 0 ? cluster.getLeader() : chooser.chooseNode();
+    if (damage.affectsLog()
+        || (node.isCoordinator() && cluster.getConfig().coordinatorCount() == 1)
+        || cluster.readMetadata().getMembership().getMembers().stream()
+                .filter(member -> member.status() == Member.Status.ACTIVE)
+                .count()
+            < 3) {
+      return;
+    }
+    List<SimulatedNode> peers =
+        chooser.chooseNodes().stream().filter(peer -> !peer.isCoordinator()).toList();
+    switch (random.nextInt(5)) {
+      case 0 -> faults.partitionNode(node, peers, UNTIL_REPAIRED);
+      case 1 -> faults.blockLinks(List.of(node), peers, UNTIL_REPAIRED);
+      case 2 -> faults.blockLinks(peers, List.of(node), UNTIL_REPAIRED);
+      case 3 -> faults.blockLargePackets(List.of(node), peers, UNTIL_REPAIRED);
+      default -> faults.blockLargePackets(peers, List.of(node), UNTIL_REPAIRED);
+    }
+    verifyOutputsArrive("despite the links of " + node, () -> false);
   }
 
   /** Events must flow without the coordinators, if two other nodes can hold the logs. */

@@ -16,6 +16,9 @@ public final class RandomFaults {
     PARTITION,
     OUTBOUND_PARTITION,
     INBOUND_PARTITION,
+    LARGE_PACKET_LOSS,
+    FLAPPING,
+    CLIENT_PARTITION,
     FALSE_SUSPICION,
     NETWORK_DELAY,
     CONNECTION_RESET,
@@ -59,6 +62,12 @@ public final class RandomFaults {
       case PARTITION -> faults.partitionNode(node, chooser.chooseNodes(), duration);
       case OUTBOUND_PARTITION -> faults.blockLinks(List.of(node), chooser.chooseNodes(), duration);
       case INBOUND_PARTITION -> faults.blockLinks(chooser.chooseNodes(), List.of(node), duration);
+      case LARGE_PACKET_LOSS ->
+          faults.blockLargePackets(List.of(node), chooser.chooseNodes(), duration);
+      case FLAPPING ->
+          faults.flapNode(
+              node, chooser.drawDuration(1000, 4000), chooser.drawDuration(5000, 15_000));
+      case CLIENT_PARTITION -> faults.blockClients(node, duration);
       case FALSE_SUSPICION ->
           faults.partitionNode(node, coordinators, chooser.drawDuration(3000, 8000));
       case NETWORK_DELAY ->

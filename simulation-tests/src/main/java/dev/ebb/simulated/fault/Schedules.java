@@ -38,6 +38,7 @@ public final class Schedules {
     POWER_LOSS(2),
     IDLE_TASKS(1),
     PERMANENT_NODE_FAILURE(1),
+    GRAY_FAILURE(2),
     COORDINATOR_OUTAGE(1);
 
     private final int weight;
@@ -92,6 +93,7 @@ public final class Schedules {
       case POWER_LOSS -> cutAllPower();
       case IDLE_TASKS -> progress.verifyTruncationWithIdleTasks();
       case PERMANENT_NODE_FAILURE -> progress.verifyProgressWithoutNode();
+      case GRAY_FAILURE -> progress.verifyProgressDuringGrayFailure();
       case COORDINATOR_OUTAGE -> progress.verifyProgressWithoutCoordinators();
     }
   }

@@ -1,0 +1,151 @@
+package dev.ebb.coordinator.failure;
+
+import dev.ebb.cluster.Incarnation;
+import dev.ebb.cluster.NodeId;
+import dev.ebb.cluster.TaskId;
+import dev.ebb.cluster.control.ControlMessage;
+import dev.ebb.cluster.control.Route;
+import dev.ebb.coordinator.state.ClusterState;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/**
+ * Quarantines a worker that the other nodes reach, and clients do not. No probe can take a client's
+ * path, so it needs two signs together: all clients of a worker fall silent, and one then starts to
+ * ask the others for metadata again and again, as it does after each timeout.
+ */
+public final class ClientReachability {
+  /** A longer gap ends a worker's series of reports. */
+  private static final long MAX_REPORT_GAP_MS = 1100;
+
+  /** A longer gap ends a client's series of refreshes. */
+  private static final long MAX_REFRESH_GAP_MS = 3000;
+
+  /** A worker's silence means something only after traffic for this long. */
+  private static final long MIN_TRAFFIC_DURATION_MS = 3000;
+
+  /** A series that starts later than this into a silence has another cause. */
+  private static final long MAX_CLIENT_TIMEOUT_MS = 10_000;
+
+  private static final long MIN_REFRESH_DURATION_MS = 400;
+  private static final long MIN_SILENCE_MS = 2200;
+
+  /** Clients also refresh for this long after a partition has moved, or a worker was silent. */
+  private static final long SETTLING_MS = 1500;
+
+  private final ClusterState state;
+  private final Quarantine quarantine;
+  private final Map<Incarnation, Series> trafficByWorker = new LinkedHashMap<>();
+  private final Map<ControlMessage.ClientActivity.Client, Series> refreshesByClient =
+      new LinkedHashMap<>();
+
+  /** The workers that should have clients, each with the time of the latest reason for that. */
+  private final Map<Incarnation, Long> expectationTimesMs = new LinkedHashMap<>();
+
+  private final Map<TaskId, Incarnation> owners = new HashMap<>();
+  private final Map<String, NodeId> victimsByHost = new HashMap<>();
+  private long clockMs;
+  private long disturbanceMs;
+
+  private record Series(long firstMs, long lastMs) {}
+
+  public ClientReachability(ClusterState state, Quarantine quarantine) {
+    this.state = state;
+    this.quarantine = quarantine;
+    state.getOwnerships().listRoutes().forEach(route -> owners.put(route.task(), route.owner()));
+  }
+
+  public void recordActivity(Incarnation worker, ControlMessage.ClientActivity activity) {
+    Series traffic = extendSeries(trafficByWorker, worker);
+    if (clockMs - traffic.firstMs >= MIN_TRAFFIC_DURATION_MS) {
+      expectationTimesMs.put(worker, clockMs);
+    } else {
+      expectationTimesMs.remove(worker);
+    }
+    activity.refreshingClients().forEach(client -> extendSeries(refreshesByClient, client));
+  }
+
+  /** Clients must follow a partition, also to a worker that they have never reached. */
+  public void recordRoutes(List<Route> routes) {
+    for (Route route : routes) {
+      Incarnation previous = owners.put(route.task(), route.owner());
+      if (previous != null && hasTopic(route.task())) {
+        disturbanceMs = clockMs;
+        if (expectationTimesMs.containsKey(previous)) {
+          expectationTimesMs.putIfAbsent(route.owner(), clockMs);
+        }
+      }
+    }
+  }
+
+  /**
+   * Returns the workers that will be quarantined if a client keeps refreshing.
+   *
+   * @param nowMs a clock that stands still while the leader is paused
+   */
+  public Set<Incarnation> checkWorkers(long nowMs, Predicate<Incarnation> isResponsive) {
+    clockMs = nowMs;
+    trafficByWorker.values().removeIf(series -> nowMs - series.lastMs > MAX_REPORT_GAP_MS);
+    refreshesByClient.values().removeIf(series -> nowMs - series.lastMs > MAX_REFRESH_GAP_MS);
+    expectationTimesMs
+        .values()
+        .removeIf(timeMs -> nowMs - Math.max(timeMs, disturbanceMs) > 2 * MAX_CLIENT_TIMEOUT_MS);
+    victimsByHost.values().removeIf(victim -> !quarantine.containsNode(victim));
+    if (!refreshesByClient.isEmpty()
+        && !new HashSet<>(owners.values())
+            .stream().allMatch(isResponsive.and(Predicate.not(quarantine::isFenced)))) {
+      disturbanceMs = nowMs;
+    }
+    var suspects = new LinkedHashSet<Incarnation>();
+    expectationTimesMs.forEach(
+        (worker, silenceStartMs) -> {
+          if (nowMs - silenceStartMs > MAX_REPORT_GAP_MS
+              && !quarantine.isFenced(worker)
+              && checkSilentWorker(worker, silenceStartMs)) {
+            suspects.add(worker);
+          }
+        });
+    return suspects;
+  }
+
+  /** Returns whether some client has started to refresh since {@code silenceStartMs}. */
+  private boolean checkSilentWorker(Incarnation worker, long silenceStartMs) {
+    boolean isSuspected = false;
+    for (var entry : refreshesByClient.entrySet()) {
+      String host = entry.getKey().host();
+      Series refreshes = entry.getValue();
+      // One host can exclude one worker, whatever is wrong with its network or its settings.
+      if (victimsByHost.containsKey(host)
+          || refreshes.firstMs < silenceStartMs - MAX_REPORT_GAP_MS
+          || refreshes.firstMs > silenceStartMs + MAX_CLIENT_TIMEOUT_MS
+          || refreshes.lastMs < disturbanceMs + SETTLING_MS) {
+        continue;
+      }
+      if (refreshes.lastMs - refreshes.firstMs >= MIN_REFRESH_DURATION_MS
+          && refreshes.lastMs - silenceStartMs >= MIN_SILENCE_MS) {
+        victimsByHost.put(host, worker.node());
+        quarantine.evictTemporarily(worker, "no client reaches it, and " + host + " keeps trying");
+        return true;
+      }
+      isSuspected = true;
+    }
+    return isSuspected;
+  }
+
+  private <K> Series extendSeries(Map<K, Series> seriesByKey, K key) {
+    return seriesByKey.compute(
+        key, (_, known) -> new Series(known == null ? clockMs : known.firstMs, clockMs));
+  }
+
+  private boolean hasTopic(TaskId task) {
+    return Objects.requireNonNull(state.getDeployment()).layout().stages().stream()
+        .anyMatch(stage -> stage.kind().isTopic() && stage.chain() == task.chain());
+  }
+}
