@@ -60,6 +60,12 @@ public final class Worker implements AutoCloseable {
 
   private static final Duration CRASH_REPORT_TIMEOUT = Duration.ofSeconds(3);
 
+  /**
+   * All successors of a silent worker may crash in their speculative replays. Its log must be
+   * sealed before that restarts their replicas, or the seal would wait for its return.
+   */
+  private static final Duration SPECULATIVE_CRASH_DELAY = Duration.ofSeconds(3);
+
   private final EventLoop loop;
   private final ControlPlane control;
   private final MonitoredObjectStore monitoredStore;
@@ -305,12 +311,17 @@ public final class Worker implements AutoCloseable {
     watchdog.recordCallFailure();
     var failure = CallFailure.ofError(task.getId(), task.getCallGuard(), error);
     // The command fences this worker, which joins again unless the JVM or the engine is at fault.
-    var _ = control.submit(failure.createCommand(control.getSelf().getIncarnation()));
+    Runnable report =
+        () -> {
+          var _ = control.submit(failure.createCommand(control.getSelf().getIncarnation()));
+        };
+    Duration delay = table.isSpeculative(task.getId()) ? SPECULATIVE_CRASH_DELAY : Duration.ZERO;
+    loop.schedule(delay, report);
     if (CallFailure.mustEndProcess(error)) {
       crash =
           new IllegalStateException(
               task.getId() + " failed with " + UserCode.copyFailure(error), error);
-      loop.schedule(CRASH_REPORT_TIMEOUT, this::throwIfCrashed);
+      loop.schedule(delay.plus(CRASH_REPORT_TIMEOUT), this::throwIfCrashed);
     }
     close();
   }

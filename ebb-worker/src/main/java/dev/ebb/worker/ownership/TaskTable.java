@@ -124,6 +124,10 @@ public final class TaskTable implements AutoCloseable {
     }
   }
 
+  public boolean isSpeculative(TaskId id) {
+    return speculativeRecoveries.containsKey(id);
+  }
+
   /** Starts to recover a task that this worker will probably own in {@code epoch}. */
   public void prepareRecovery(TaskId id, int epoch) {
     if (isClosed || !isAbsent(id) || speculativeRecoveries.containsKey(id)) {
