@@ -103,7 +103,7 @@ class UpgradeIT {
         .contains("needs --allow-key-change", "the keyBy after stage 'parse' selects 'removed-");
     assertThat(runUnderLoad(() -> deployJar(1, "old", "--param=prefix=x")))
         .contains("without --allow-key-change: the keyBy after stage 'parse'", "runs version 1");
-    assertThat(runUnderLoad(() -> deployJar(0, "new")))
+    assertThat(runUnderLoad(() -> deployJar(0, "new", "--allow-loss")))
         .contains(
             "field Count.added is added", "topic 'copies' is added", "all tasks run version 2");
     await()

@@ -20,6 +20,7 @@ import dev.ebb.api.state.ValueState;
 import dev.ebb.json.Json;
 import dev.ebb.runtime.schema.SchemaConversion;
 import java.time.LocalTime;
+import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -107,6 +108,15 @@ class JsonCodecTest {
     assertThatThrownBy(() -> countTexts(Name::new, Json.createFormat(Name.class)))
         .isInstanceOf(InvalidPipelineException.class)
         .hasMessageContaining("equal keys can differ in Name.lookupCount");
+  }
+
+  @Test
+  void refusesKeyWithCollection() {
+    record Labels(Collection<String> names) {}
+
+    assertThatThrownBy(
+            () -> countTexts(text -> new Labels(Set.of(text)), Json.createFormat(Labels.class)))
+        .hasMessageContaining("declare a List or a Set");
   }
 
   @Test

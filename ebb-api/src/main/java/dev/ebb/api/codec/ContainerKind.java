@@ -23,6 +23,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
+import java.util.Spliterator;
 import java.util.Stack;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -64,6 +65,8 @@ enum ContainerKind {
   CONCURRENT_HASH_MAP(ConcurrentHashMap.class, _ -> new ConcurrentHashMap<>());
 
   private static final List<ContainerKind> ALL = List.of(values());
+  private static final Class<?> SET_FROM_MAP_CLASS =
+      Collections.newSetFromMap(new HashMap<>()).getClass();
   private static final int FIRST_NUMBER = Schema.ObjectOf.SUBCLASS_KIND + 1;
 
   /** Whether a class changes the behavior of a JDK container, as an LRU cache does. */
@@ -87,6 +90,7 @@ enum ContainerKind {
                             !member.isSynthetic() && !Modifier.isStatic(member.getModifiers()));
           }
           return (hasMembers && base != Object.class && !Modifier.isAbstract(base.getModifiers()))
+              || (hasMembers && Queue.class.isAssignableFrom(type))
               || base == IdentityHashMap.class
               || BlockingQueue.class.isAssignableFrom(base);
         }
@@ -128,7 +132,12 @@ enum ContainerKind {
 
   /** Throws {@link UnsupportedTypeException} if no kind behaves like {@code container}. */
   static void requireStandardBehavior(Object container, String path) {
-    if (container.getClass() != ArrayList.class && IS_CUSTOMIZED.get(container.getClass())) {
+    // This wrapper hides whether its linked map evicts entries.
+    boolean hidesBehavior =
+        container.getClass() == SET_FROM_MAP_CLASS
+            && ElementOrder.hasEncounterOrder((Set<?>) container);
+    if (hidesBehavior
+        || (container.getClass() != ArrayList.class && IS_CUSTOMIZED.get(container.getClass()))) {
       throw new UnsupportedTypeException(path, container.getClass().getName() + " has no codec");
     }
   }
@@ -192,6 +201,8 @@ enum ContainerKind {
       case SortedSet<?> sorted ->
           isReversed(sorted.comparator(), path) ? REVERSE_TREE_SET : TREE_SET;
       case EnumSet<?> _ -> ENUM_SET;
+      case Set<?> view when set.spliterator().hasCharacteristics(Spliterator.SORTED) ->
+          isReversed(view.spliterator().getComparator(), path) ? REVERSE_TREE_SET : TREE_SET;
       default ->
           ElementOrder.hasEncounterOrder(set)
               ? LINKED_SET
@@ -206,6 +217,10 @@ enum ContainerKind {
           isReversed(sorted.comparator(), path) ? REVERSE_TREE_MAP : TREE_MAP;
       case EnumMap<?, ?> _ -> ENUM_MAP;
       case LinkedHashMap<?, ?> linked -> hasAccessOrder(linked) ? ACCESS_ORDER_MAP : LINKED_MAP;
+      case Map<?, ?> view when map.keySet().spliterator().hasCharacteristics(Spliterator.SORTED) ->
+          isReversed(view.keySet().spliterator().getComparator(), path)
+              ? REVERSE_TREE_MAP
+              : TREE_MAP;
       default ->
           ElementOrder.hasEncounterOrder(map.keySet())
               ? LINKED_MAP

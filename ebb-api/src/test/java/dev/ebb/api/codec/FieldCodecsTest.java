@@ -363,12 +363,18 @@ class FieldCodecsTest {
     for (var map :
         List.of(
             cache,
+            Collections.synchronizedMap(new TreeMap<>(Comparator.comparing(Object::toString))),
             new IdentityHashMap<>(),
             new TreeMap<>(Comparator.comparing(Object::toString)))) {
       assertThatThrownBy(() -> CONTAINERS.toByteArray(new Containers(List.of(), map)))
           .isInstanceOf(UnsupportedTypeException.class)
           .hasMessageContaining("Containers.entries");
     }
+    assertThatThrownBy(
+            () ->
+                CONTAINERS.toByteArray(
+                    new Containers(Collections.newSetFromMap(new LinkedHashMap<>()), Map.of())))
+        .isInstanceOf(UnsupportedTypeException.class);
   }
 
   @Test

@@ -53,6 +53,14 @@ public final class KeyCodecCheck {
           "it has a Format.of or a custom codec, which may give equal keys different bytes, as"
               + " Protobuf does for a map; if it cannot, wrap it in Codecs.declareCanonical");
     }
+    if (codec
+        .getSchema()
+        .streamParts()
+        .anyMatch(
+            part ->
+                part instanceof ObjectOf object && object.containerName().equals("Collection"))) {
+      return Optional.of("it has a Collection, which defines no equality; declare a List or a Set");
+    }
     var check = new KeyCodecCheck((Codec<Object>) codec);
     return IntStream.range(0, SAMPLE_COUNT)
         .mapToObj(index -> SampleEncoder.encodeSample(codec.getSchema(), index))

@@ -19,6 +19,26 @@ final class MemberMatcher {
     return written.stream().map(Member::name).mapToInt(expectedNames::indexOf).toArray();
   }
 
+  /** A field that one of {@code laterVersions} renamed is not a new field with its earlier name. */
+  static int[] matchFields(
+      List<Member> written, List<Member> expected, List<List<Member>> laterVersions) {
+    int[] indexes = matchNames(written, expected);
+    for (List<Member> version : laterVersions) {
+      int[] inVersion = addAliasMatches(matchNames(written, version), written, version, List.of());
+      int[] fromVersion = matchNames(version, expected);
+      for (int from = 0; from < indexes.length; from++) {
+        int to = inVersion[from] < 0 ? -1 : fromVersion[inVersion[from]];
+        if (to >= 0
+            && Arrays.stream(indexes).noneMatch(index -> index == to)
+            && !expected.get(to).name().equals(written.get(from).name())) {
+          indexes[from] = to;
+        }
+      }
+    }
+    return addAliasMatches(
+        indexes, written, expected, laterVersions.stream().flatMap(List::stream).toList());
+  }
+
   /** Completes {@code indexes} by the members that share a name through {@code intermediates}. */
   static int[] addAliasMatches(
       int[] indexes, List<Member> written, List<Member> expected, List<Member> intermediates) {

@@ -246,13 +246,12 @@ final class SchemaComparator {
 
   /** The aliases of the versions in between still count, so that a class may drop them. */
   private int[] matchFields(RecordOf written, RecordOf expected) {
-    return MemberMatcher.addAliasMatches(
-        MemberMatcher.matchNames(written.fields(), expected.fields()),
+    return MemberMatcher.matchFields(
         written.fields(),
         expected.fields(),
         laterRoots.stream()
             .flatMap(root -> Schemas.findRecord(root, expected, written).stream())
-            .flatMap(record -> record.fields().stream())
+            .map(RecordOf::fields)
             .toList());
   }
 

@@ -8,6 +8,7 @@ import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.DecodingException;
+import dev.ebb.api.codec.Schema;
 import java.math.BigDecimal;
 import java.util.Deque;
 import java.util.List;
@@ -82,6 +83,16 @@ final class FieldConversionTest {
   void reportsRenameThatAlsoChangesTheType() {
     assertThat(compareTypes(Before.Payment.class, After.Payment.class).getProbableRenames())
         .containsExactly("field Payment.amount is replaced by cents");
+  }
+
+  @Test
+  void followsRenameAlthoughALaterFieldReusesTheName() {
+    var first = new Schema.Member("a", Schema.Scalar.INT);
+    var renamed = new Schema.Member("b", new Schema.Aliased(Schema.Scalar.INT, List.of("a")));
+    var latest = List.of(new Schema.Member("b", Schema.Scalar.INT), first);
+
+    assertThat(MemberMatcher.matchFields(List.of(first), latest, List.of(List.of(renamed), latest)))
+        .containsExactly(0);
   }
 
   @Test
