@@ -1,10 +1,12 @@
 package dev.ebb.backup;
 
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ebb.api.KeyType;
 import dev.ebb.api.KeyedContext;
 import dev.ebb.api.KeyedProcessFunction;
+import dev.ebb.api.KeyedStream;
 import dev.ebb.api.Message;
 import dev.ebb.api.Pipeline;
 import dev.ebb.api.codec.Bytes;
@@ -17,6 +19,7 @@ import dev.ebb.cluster.metadata.ClusterDescription;
 import dev.ebb.cluster.metadata.ClusterSeed;
 import dev.ebb.cluster.metadata.Deployment;
 import dev.ebb.runtime.graph.Topology;
+import dev.ebb.runtime.keyed.ShardSelector;
 import dev.ebb.runtime.keyed.TaskState;
 import dev.ebb.runtime.operator.ChainExecutor;
 import dev.ebb.runtime.operator.ChainOutput;
@@ -44,6 +47,7 @@ class ReshardedHeldRecordsTest {
   private static final int KEY_COUNT = 12;
   private static final int RECORDS_PER_KEY = 8;
   private static final long PERIOD_MS = 1000;
+  private static final long OVERDUE_KEY = 0;
   private static final ValueState.Descriptor<Long> LAST_TIMER =
       new ValueState.Descriptor<>("last-timer", Codecs.LONG, 0L);
 
@@ -59,8 +63,10 @@ class ReshardedHeldRecordsTest {
   private final List<Shard> shards = new ArrayList<>();
   private final Map<Long, List<Call>> callsByKey = new TreeMap<>();
   private final Map<TaskId, WatermarkReport> reports = new TreeMap<>();
+  private final Map<Long, Long> secondWatermarksByKey = new TreeMap<>();
   @TempDir private Path directory;
   private long nowMs;
+  private boolean hasSecondStage;
 
   @ParameterizedTest(name = "{0} shards")
   @ValueSource(ints = {1, 3, 4, 31})
@@ -79,6 +85,37 @@ class ReshardedHeldRecordsTest {
     assertThat(callsByKey).isEqualTo(expected);
   }
 
+  /** Only one key's timer is overdue, so the two old shards' watermarks behind it differ. */
+  @Test
+  void eachKeyKeepsItsWatermarkBehindOverdueTimers() throws IOException {
+    hasSecondStage = true;
+    sendRecords(/* maxCallCount= */ 20);
+    long closedTimeMs = nowMs - 10 * PERIOD_MS;
+    reshardTasks(1);
+    secondWatermarksByKey.clear();
+
+    shards.forEach(shard -> shard.executor.limitEventTimeCalls(20));
+    runBlock(shards.getFirst(), createMessages());
+    shards.forEach(shard -> runBlock(shard, List.of()));
+
+    var selector = new ShardSelector();
+    int overdueShard = selector.selectShard(KeyType.LONG, OVERDUE_KEY, OLD_SHARD_COUNT);
+    assertThat(secondWatermarksByKey)
+        .hasSize(KEY_COUNT)
+        .allSatisfy(
+            (key, watermarkMs) ->
+                assertThat(watermarkMs < closedTimeMs)
+                    .as("key %d has the watermark %d", key, watermarkMs)
+                    .isEqualTo(
+                        selector.selectShard(KeyType.LONG, key, OLD_SHARD_COUNT) == overdueShard));
+  }
+
+  private List<Message> createMessages() {
+    return LongStream.range(0, KEY_COUNT)
+        .mapToObj(key -> new Message(null, null, List.of(), nowMs - PERIOD_MS + key))
+        .toList();
+  }
+
   private void sendRecords(int maxCallCount) {
     shards.clear();
     reports.clear();
@@ -92,11 +129,7 @@ class ReshardedHeldRecordsTest {
     for (int count = 0; count < RECORDS_PER_KEY / OLD_SHARD_COUNT; count++) {
       for (Shard shard : shards) {
         nowMs += 3 * PERIOD_MS;
-        runBlock(
-            shard,
-            LongStream.range(0, KEY_COUNT)
-                .mapToObj(key -> new Message(null, null, List.of(), nowMs - PERIOD_MS + key))
-                .toList());
+        runBlock(shard, createMessages());
       }
     }
     runBlock(shards.getFirst(), List.of());
@@ -167,12 +200,23 @@ class ReshardedHeldRecordsTest {
 
   private Topology defineTopology(int shardCount) {
     var pipeline = new Pipeline();
-    pipeline
-        .readFrom("in")
-        .trackEventTime("time", Message::timestampMs, Duration.ZERO, Duration.ofHours(1))
-        .keyBy(message -> message.timestampMs() % PERIOD_MS, KeyType.LONG)
-        .process("periodic", new PeriodicTimer(), Codecs.LONG)
-        .sinkTo("out", _ -> new Message(null, null));
+    KeyedStream<Long, Message> messages =
+        pipeline
+            .readFrom("in")
+            .trackEventTime("time", Message::timestampMs, Duration.ZERO, Duration.ofHours(1))
+            .keyBy(message -> message.timestampMs() % PERIOD_MS, KeyType.LONG);
+    if (hasSecondStage) {
+      messages = messages.filter("fork", _ -> true); // Keeps both branches in one chain.
+    }
+    KeyedStream<Long, Long> outputs =
+        messages.process("periodic", new PeriodicTimer(), Codecs.LONG);
+    if (hasSecondStage) {
+      outputs =
+          outputs
+              .union(messages.map("bypass", Message::timestampMs, Codecs.LONG))
+              .process("second", new WatermarkReader(), Codecs.LONG);
+    }
+    outputs.sinkTo("out", _ -> new Message(null, null));
     return Topology.createFirst(pipeline.getStages(), /* isChainingEnabled= */ true, shardCount);
   }
 
@@ -185,7 +229,9 @@ class ReshardedHeldRecordsTest {
     @Override
     public void process(Message message, KeyedContext<Long, Long> context) {
       long lastTimerMs = context.getState(LAST_TIMER).get();
-      context.setTimer(lastTimerMs + PERIOD_MS);
+      if (!hasSecondStage || context.getKey() == OVERDUE_KEY) {
+        context.setTimer(lastTimerMs + PERIOD_MS);
+      }
       callsByKey
           .computeIfAbsent(context.getKey(), _ -> new ArrayList<>())
           .add(new Call(message.timestampMs(), context.getWatermarkMs(), lastTimerMs));
@@ -195,6 +241,18 @@ class ReshardedHeldRecordsTest {
     public void onTimer(long timeMs, KeyedContext<Long, Long> context) {
       context.getState(LAST_TIMER).set(timeMs);
       context.setTimer(timeMs + PERIOD_MS);
+    }
+  }
+
+  private final class WatermarkReader implements KeyedProcessFunction<Long, Long, Long> {
+    @Override
+    public boolean usesEventTime() {
+      return true;
+    }
+
+    @Override
+    public void process(Long record, KeyedContext<Long, Long> context) {
+      secondWatermarksByKey.put(context.getKey(), context.getWatermarkMs());
     }
   }
 

@@ -32,7 +32,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A new shard count must not find outputs or due timers that a block has left to later ones. */
 class UnfinishedWorkTest {
@@ -117,9 +116,6 @@ class UnfinishedWorkTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "No single watermark of the window suits the keys of all old shards",
-      withExceptions = AssertionError.class)
   void leavesFarOverduePeriodicTimerBeforeWindowToTheCluster(@TempDir Path directory)
       throws IOException {
     assertOneBlockWithFarOverdueTimer(/* hasWindow= */ true, directory);

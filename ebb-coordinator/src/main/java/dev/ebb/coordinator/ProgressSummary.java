@@ -1,5 +1,6 @@
 package dev.ebb.coordinator;
 
+import java.util.HashMap;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.control.TaskProgress;
 import dev.ebb.cluster.control.TaskReport;
@@ -24,7 +25,7 @@ final class ProgressSummary {
   private final Map<SourceName, List<TaskProgress.Source>> sources = new LinkedHashMap<>();
   private final Map<String, List<TaskProgress.StageWatermark>> watermarksByStage = new TreeMap<>();
   private final PartitionWaits partitionWaits = new PartitionWaits();
-  private final Set<String> eventTimeTopics = new HashSet<>();
+  private final Map<String, String> readerKindsByTopic = new HashMap<>();
   private final Map<String, ClusterStatus.Output> outputs = new TreeMap<>();
 
   void addTask(TaskReport report, double intervalSeconds, Deployment deployment) {
@@ -49,8 +50,11 @@ final class ProgressSummary {
     for (TaskProgress.StageWatermark watermark : progress.watermarks()) {
       watermarksByStage.computeIfAbsent(watermark.stage(), _ -> new ArrayList<>()).add(watermark);
       TaskProgress.Tracker tracker = watermark.tracker();
+      if (watermark.stage().equals(firstStageName)) {
+        readerKindsByTopic.putIfAbsent(firstStageName, "joins");
+      }
       if (tracker != null) {
-        eventTimeTopics.add(firstStageName);
+        readerKindsByTopic.put(firstStageName, "windows");
         partitionWaits.addPartition(
             new PartitionWaits.Partition(
                 firstStageName,
@@ -95,10 +99,11 @@ final class ProgressSummary {
   List<String> describeWaits() {
     var waits = new ArrayList<String>();
     for (ClusterStatus.Source source : listSources()) {
-      if (eventTimeTopics.contains(source.topic()) && !source.state().equals("current")) {
+      if (readerKindsByTopic.containsKey(source.topic()) && !source.state().equals("current")) {
         waits.add(
-            "windows wait for source '%s' of topic '%s', which is %s"
+            "%s wait for source '%s' of topic '%s', which is %s"
                 .formatted(
+                    readerKindsByTopic.get(source.topic()),
                     source.name(),
                     source.topic(),
                     source.stoppedPartitions().isEmpty()

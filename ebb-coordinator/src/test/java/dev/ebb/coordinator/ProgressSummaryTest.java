@@ -93,6 +93,17 @@ class ProgressSummaryTest {
                 + " after a stall; known producers that are behind: 2");
   }
 
+  @Test
+  void namesConnectorThatJoinWaitsFor() {
+    addTask(
+        new TaskId(0, 0),
+        List.of(new TaskProgress.Source(1, "upstream", 0, /* lagRecords= */ 70, 0, /* lagMs= */ null)),
+        new TaskProgress.StageWatermark("clicks", 0, /* tracker= */ null, /* isAwaited= */ true));
+
+    assertThat(summary.describeWaits())
+        .containsExactly("joins wait for source 'upstream' of topic 'clicks', which is 70 records behind");
+  }
+
   private void addPartition(
       TaskId task, long eventTimeMs, long maxDisorderMs, Integer... readerIndexes) {
     addTracker(
@@ -112,7 +123,11 @@ class ProgressSummaryTest {
             eventTimeMs - tracker.maxDisorderMs(),
             tracker,
             /* isAwaited= */ true);
-    var progress = new TaskProgress(List.of(), List.of(watermark), List.of(), List.of(), List.of());
+    addTask(task, List.of(), watermark);
+  }
+
+  private void addTask(TaskId task, List<TaskProgress.Source> sources, TaskProgress.StageWatermark watermark) {
+    var progress = new TaskProgress(sources, List.of(watermark), List.of(), List.of(), List.of());
     summary.addTask(
         new TaskReport(
             task,

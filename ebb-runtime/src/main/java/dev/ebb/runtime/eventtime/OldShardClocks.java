@@ -11,43 +11,55 @@ import java.util.TreeMap;
  * now arrive among current ones. A record does not name its old partition. It advances the latest
  * clock for which it is in order, so the earliest clock is never ahead of the earliest partition.
  */
-final class OldShardClocks {
+public final class OldShardClocks {
   /**
    * Partitions whose lags differ by less than this and the maximum disorder are equally current.
    */
   static final long MIN_LAG_MS = 2000;
 
+  /**
+   * One old partition.
+   *
+   * @param advanceMs the available time from which it counts as silent
+   * @param isAwaited false in all new partitions but its heir, until they get one of its records
+   */
+  public record Clock(long advanceMs, boolean isAwaited) {}
+
   private final long disorderMs;
   private final long idleTimeoutMs;
 
-  /** The available time of each clock's last advance. */
-  private final NavigableMap<Long, Long> advancesByEventTimeMs;
+  private final NavigableMap<Long, Clock> clocksByEventTimeMs;
 
-  OldShardClocks(EventTimeSettings settings, Map<Long, Long> advancesByEventTimeMs) {
+  OldShardClocks(EventTimeSettings settings, Map<Long, Clock> clocksByEventTimeMs) {
     disorderMs = settings.maxDisorder().toMillis();
     idleTimeoutMs = settings.idleTimeout().toMillis();
-    this.advancesByEventTimeMs = new TreeMap<>(advancesByEventTimeMs);
+    this.clocksByEventTimeMs = new TreeMap<>(clocksByEventTimeMs);
   }
 
-  Map<Long, Long> takeSnapshot() {
-    return new TreeMap<>(advancesByEventTimeMs);
+  Map<Long, Clock> takeSnapshot() {
+    return new TreeMap<>(clocksByEventTimeMs);
   }
 
   long getEarliestTimeMs() {
-    return advancesByEventTimeMs.isEmpty() ? Hold.NO_LIMIT : advancesByEventTimeMs.firstKey();
+    for (Map.Entry<Long, Clock> entry : clocksByEventTimeMs.entrySet()) {
+      if (entry.getValue().isAwaited) {
+        return entry.getKey();
+      }
+    }
+    return Hold.NO_LIMIT;
   }
 
   /** Returns the available time at which the next clock turns idle, or the largest long. */
   long findNextDeadlineMs() {
     long deadlineMs = Long.MAX_VALUE;
-    for (long advanceMs : advancesByEventTimeMs.values()) {
-      deadlineMs = Math.min(deadlineMs, advanceMs + idleTimeoutMs);
+    for (Clock clock : clocksByEventTimeMs.values()) {
+      deadlineMs = Math.min(deadlineMs, clock.advanceMs + idleTimeoutMs);
     }
     return deadlineMs;
   }
 
   void removeIdleClocks(long availableMs) {
-    advancesByEventTimeMs.values().removeIf(advanceMs -> availableMs - advanceMs >= idleTimeoutMs);
+    clocksByEventTimeMs.values().removeIf(clock -> availableMs - clock.advanceMs >= idleTimeoutMs);
   }
 
   /**
@@ -57,16 +69,16 @@ final class OldShardClocks {
   boolean addBatch(LongList timesMs, long partitionTimeMs, long availableMs) {
     boolean hasAdvanced = false;
     long latestMs = partitionTimeMs;
-    for (int index = 0; index < timesMs.size() && !advancesByEventTimeMs.isEmpty(); index++) {
+    for (int index = 0; index < timesMs.size() && !clocksByEventTimeMs.isEmpty(); index++) {
       long timeMs = timesMs.getLong(index);
       latestMs = Math.max(latestMs, timeMs);
       long lagMs = latestMs - timeMs - disorderMs;
-      Long clockMs = lagMs > 0 ? advancesByEventTimeMs.floorKey(timeMs + disorderMs) : null;
+      Long clockMs = lagMs > 0 ? clocksByEventTimeMs.floorKey(timeMs + disorderMs) : null;
       if (clockMs != null && clockMs < timeMs) {
-        advancesByEventTimeMs.remove(clockMs);
+        clocksByEventTimeMs.remove(clockMs);
         // Its next records may count as current, so it must not wait for the whole idle timeout.
         long timeoutMs = lagMs > MIN_LAG_MS ? idleTimeoutMs : ProducerClock.MAX_BATCH_INTERVAL_MS;
-        advancesByEventTimeMs.put(timeMs, availableMs + Math.min(0, timeoutMs - idleTimeoutMs));
+        clocksByEventTimeMs.put(timeMs, new Clock(availableMs + Math.min(0, timeoutMs - idleTimeoutMs), /* isAwaited= */ true));
         hasAdvanced = true;
       }
     }

@@ -20,7 +20,7 @@ public record PartitionProgress(
     PartitionClock clock,
     ProducerTracker.State producers,
     long activityMs,
-    Map<Long, Long> oldShardClocks,
+    Map<Long, OldShardClocks.Clock> oldShardClocks,
     Map<Long, EventClock> clocksBySource,
     MergedWatermark merged,
     long skippedSinceMs,
@@ -38,10 +38,10 @@ public record PartitionProgress(
 
   /**
    * Returns the progress of a new shard that takes keys from {@code predecessors}, and may take a
-   * source from any of {@code all} old shards.
+   * source from any of {@code all} old shards. It is the one heir of the {@code inherited} ones.
    */
   public static PartitionProgress mergeShards(
-      List<PartitionProgress> predecessors,
+      List<PartitionProgress> predecessors, List<PartitionProgress> inherited,
       List<PartitionProgress> all,
       EventTimeSettings settings) {
     List<PartitionProgress> used =
@@ -54,14 +54,14 @@ public record PartitionProgress(
     long disorderMs = settings.maxDisorder().toMillis();
     long latestLagMs = latest.clock().advanceTimeMs() - latest.getLatestTimeMs();
     long earliestMs = latest.getLatestTimeMs();
-    var oldShardClocks = new TreeMap<Long, Long>();
+    var oldShardClocks = new TreeMap<Long, OldShardClocks.Clock>();
     for (PartitionProgress old : used) {
       for (long timeMs : old.listAwaitedTimesMs(settings)) {
         earliestMs = Math.min(earliestMs, timeMs);
         long extraLagMs = old.clock.clock().activityTimeMs() - timeMs - latestLagMs;
         if (Math.min(extraLagMs, latest.getLatestTimeMs() - timeMs)
             > disorderMs + OldShardClocks.MIN_LAG_MS) {
-          oldShardClocks.put(timeMs, 0L);
+          oldShardClocks.merge(timeMs, new OldShardClocks.Clock(0, inherited.contains(old)), (first, second) -> first.isAwaited() ? first : second);
         }
       }
     }

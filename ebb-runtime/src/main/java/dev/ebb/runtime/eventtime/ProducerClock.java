@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 record ProducerClock(
     long eventTimeMs,
     long minLagMs,
+    long lastLagMs,
     long firstBatchMs,
     long lastBatchMs,
     long advanceMs,
@@ -27,6 +28,7 @@ record ProducerClock(
   private static final long MAX_CURRENT_LAG_MS = 500;
 
   private static final long MIN_RETENTION_MS = 60_000;
+  private static final long LONG_RETENTION_MS = 86_400_000;
   private static final long MAX_ACTIVE_SILENCE_MS = 600_000;
 
   /** Less than this is jitter. */
@@ -62,7 +64,14 @@ record ProducerClock(
     long timeMs = batch.availableMs;
     long advanceMs = batch.getDistanceMs() <= settings.getMaxAge().toMillis() ? timeMs : NEVER;
     return new ProducerClock(
-        batch.eventTimeMs, batch.getLagMs(), timeMs, timeMs, advanceMs, /* holdEndMs= */ 0, null);
+        batch.eventTimeMs,
+        batch.getLagMs(),
+        batch.getLagMs(),
+        timeMs,
+        timeMs,
+        advanceMs,
+        /* holdEndMs= */ 0,
+        null);
   }
 
   /** Returns until when it counts as active: the longer it has sent, the longer it may pause. */
@@ -83,8 +92,15 @@ record ProducerClock(
     return Math.max(getActiveEndMs(), getWaitEndMs());
   }
 
-  long getExpiryMs() {
+  /** Returns until when it may be about to send again. */
+  long getRecencyEndMs() {
     return Math.max(getUseEndMs(), lastBatchMs + MIN_RETENTION_MS);
+  }
+
+  /** A long-lived producer's usual lag must outlast an outage of another partition. */
+  long getExpiryMs() {
+    boolean isLongLived = lastBatchMs - firstBatchMs > MAX_BATCH_INTERVAL_MS;
+    return getRecencyEndMs() + (isLongLived ? LONG_RETENTION_MS : 0);
   }
 
   /** Returns the first deadline after {@code availableMs}, or the largest long. */
@@ -117,28 +133,57 @@ record ProducerClock(
             pending == null ? sendTimeMs : pending.sendTimeMs,
             Long.MAX_VALUE,
             pending == null ? endMs : Math.max(endMs, pending.endMs));
+    return withRecovery(started);
+  }
+
+  ProducerClock limitRecovery(long maxEndMs) {
+    return recovery == null || recovery.endMs <= maxEndMs ? this : withRecovery(new Recovery(recovery.sendTimeMs, recovery.lagMs, maxEndMs));
+  }
+
+  private ProducerClock withRecovery(Recovery updated) {
     return new ProducerClock(
-        eventTimeMs, minLagMs, firstBatchMs, lastBatchMs, advanceMs, holdEndMs, started);
+        eventTimeMs, minLagMs, lastLagMs, firstBatchMs, lastBatchMs, advanceMs, holdEndMs, updated);
   }
 
   ProducerClock addBatch(Arrival batch, EventTimeSettings settings) {
     boolean isAdvance = isAdvancedBy(batch, settings);
+    // One disordered batch after a long silence is no sign that the clock stands still.
+    long ignoredMs =
+        Math.max(0, batch.availableMs - lastBatchMs - settings.getMaxLag().toMillis() / 2);
     return new ProducerClock(
         Math.max(eventTimeMs, batch.eventTimeMs),
         hasWrongClock(settings) ? batch.getLagMs() : Math.min(minLagMs, batch.getLagMs()),
+        batch.getLagMs(),
         firstBatchMs,
         batch.availableMs,
-        isAdvance ? batch.availableMs : advanceMs,
+        isAdvance ? batch.availableMs : advanceMs + ignoredMs,
         isAdvance ? batch.availableMs + selectHoldMs(batch, settings) : holdEndMs,
-        continueRecovery(batch));
+        isAdvance && startsBacklog(batch, settings)
+            ? createBacklogRecovery(batch)
+            : continueRecovery(batch));
   }
 
   /** A clock is correct if it is near the others or the task's, or gains as a backlog does. */
   boolean isAdvancedBy(Arrival batch, EventTimeSettings settings) {
-    long minGainMs = settings.maxDisorder().toMillis() + MAX_BATCH_INTERVAL_MS;
     return batch.eventTimeMs > eventTimeMs
         && (Math.min(minLagMs, batch.getDistanceMs()) <= settings.getMaxAge().toMillis()
-            || minLagMs - batch.getLagMs() > minGainMs);
+            || minLagMs - batch.getLagMs() > getMaxJitterMs(settings));
+  }
+
+  /** A current producer's sudden lag shows that another partition has held it back. */
+  private boolean startsBacklog(Arrival batch, EventTimeSettings settings) {
+    return lastLagMs <= getMaxJitterMs(settings) && batch.getLagMs() - lastLagMs > getMaxJitterMs(settings);
+  }
+
+  private static long getMaxJitterMs(EventTimeSettings settings) {
+    return settings.maxDisorder().toMillis() + MAX_BATCH_INTERVAL_MS;
+  }
+
+  private Recovery createBacklogRecovery(Arrival batch) {
+    return new Recovery(
+        batch.eventTimeMs + minLagMs,
+        batch.getLagMs(),
+        batch.availableMs + ProducerTracker.MAX_BACKOFF_MS);
   }
 
   private boolean hasWrongClock(EventTimeSettings settings) {

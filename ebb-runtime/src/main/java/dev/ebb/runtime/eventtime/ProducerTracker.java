@@ -1,5 +1,6 @@
 package dev.ebb.runtime.eventtime;
 
+import java.util.Collection;
 import dev.ebb.api.EventTimeSettings;
 import dev.ebb.cluster.control.TaskProgress;
 import java.util.Collections;
@@ -47,18 +48,19 @@ public final class ProducerTracker {
    * @param offsetMs the task's time less the available time, which starts at 0 in the first block
    * @param overflowEndMs until when a producer that did not fit into {@code clocksById} may be
    *     active
+   * @param reconnectEndMs until when a client may wait for the owner before the last disconnection
+   * @param earlierReconnectEndMs the same for earlier disconnections
    */
   public record State(
       long offsetMs,
-      long overflowEndMs,
-      Map<Long, ProducerClock> clocksById,
+      long overflowEndMs, long reconnectEndMs, long earlierReconnectEndMs, Map<Long, ProducerClock> clocksById,
       Map<Long, Hold> holdsByEndMs) {
-    public static final State INITIAL = new State(UNSTARTED, 0, Map.of(), Map.of());
+    public static final State INITIAL = new State(UNSTARTED, 0, 0, 0, Map.of(), Map.of());
 
     /** Returns a state that stays at {@code eventTimeMs} while its producers reconnect. */
     static State createHolding(long eventTimeMs) {
       return new State(
-          UNSTARTED, 0, Map.of(), Map.of(MAX_BACKOFF_MS, new Hold(eventTimeMs, Hold.NO_LIMIT)));
+          UNSTARTED, 0, 0, 0, Map.of(), Map.of(MAX_BACKOFF_MS, new Hold(eventTimeMs, Hold.NO_LIMIT)));
     }
   }
 
@@ -70,6 +72,8 @@ public final class ProducerTracker {
 
   private long offsetMs;
   private long overflowEndMs;
+  private long reconnectEndMs;
+  private long earlierReconnectEndMs;
   private long nowMs;
   private boolean isStarting;
 
@@ -80,6 +84,8 @@ public final class ProducerTracker {
     holdsByEndMs = new TreeMap<>(state.holdsByEndMs);
     offsetMs = state.offsetMs == UNSTARTED ? nowMs : state.offsetMs;
     overflowEndMs = state.overflowEndMs;
+    reconnectEndMs = state.reconnectEndMs;
+    earlierReconnectEndMs = state.earlierReconnectEndMs;
     isStarting = state.offsetMs == UNSTARTED;
   }
 
@@ -90,9 +96,7 @@ public final class ProducerTracker {
     clocksById.values().removeIf(clock -> availableMs >= clock.getExpiryMs());
     holdsByEndMs.headMap(availableMs, /* inclusive= */ true).clear();
     return new State(
-        offsetMs,
-        overflowEndMs,
-        new LinkedHashMap<>(clocksById),
+        offsetMs, overflowEndMs, reconnectEndMs, earlierReconnectEndMs, new LinkedHashMap<>(clocksById),
         new LinkedHashMap<>(holdsByEndMs));
   }
 
@@ -117,6 +121,9 @@ public final class ProducerTracker {
       case BACKPRESSURE -> {}
       case PAUSE -> waitAfterPause(stall, hold);
       case DISCONNECTION -> waitAfterDisconnection(hold);
+    }
+    if (stall.resetDelayMs() > 0) {
+      shortenWaits(stall.resetDelayMs());
     }
     stall
         .delayedProducerIds()
@@ -206,6 +213,8 @@ public final class ProducerTracker {
   /** All waits start again, since their producers may have reached only the previous owner. */
   private void waitAfterDisconnection(Hold stallHold) {
     long availableMs = getAvailableMs();
+    earlierReconnectEndMs = reconnectEndMs;
+    reconnectEndMs = availableMs + RECONNECT_TIMEOUT_MS;
     Hold hold = stallHold.mergeHold(mergeAnonymousHolds());
     clocksById.replaceAll(
         (_, clock) ->
@@ -220,6 +229,17 @@ public final class ProducerTracker {
           new Hold(Hold.NO_LIMIT, hold.sendTimeMs()),
           Math.clamp(settings.idleTimeout().toMillis(), MAX_BACKOFF_MS, MAX_REQUEST_TIMEOUT_MS));
     }
+  }
+
+  /** A client learns of a reset with its next retransmission, and then needs one backoff. */
+  private void shortenWaits(long resetDelayMs) {
+    reconnectEndMs = earlierReconnectEndMs;
+    long endMs = Math.max(reconnectEndMs, getAvailableMs() + resetDelayMs + MAX_BACKOFF_MS);
+    clocksById.replaceAll((_, clock) -> clock.limitRecovery(endMs));
+    Collection<Hold> longerHolds = holdsByEndMs.tailMap(endMs, /* inclusive= */ false).values();
+    List<Hold> shortened = List.copyOf(longerHolds);
+    longerHolds.clear();
+    shortened.forEach(hold -> holdsByEndMs.merge(endMs, hold, Hold::mergeHold));
   }
 
   private void waitForProducer(long id, Hold hold, long timeoutMs) {
@@ -265,7 +285,7 @@ public final class ProducerTracker {
             clocksById.entrySet(), Comparator.comparingLong(each -> each.getValue().getUseEndMs()));
     ProducerClock clock = evicted.getValue();
     clocksById.remove(evicted.getKey());
-    overflowEndMs = Math.max(overflowEndMs, clock.getExpiryMs());
+    overflowEndMs = Math.max(overflowEndMs, clock.getRecencyEndMs());
     addHold(clock.getHold(settings, getAvailableMs()), clock.getWaitEndMs() - getAvailableMs());
   }
 }

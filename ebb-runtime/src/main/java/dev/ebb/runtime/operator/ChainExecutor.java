@@ -222,8 +222,6 @@ public final class ChainExecutor {
 
   /**
    * Leaves postponed event-time timers, which may be billions, to the tasks of a new shard count.
-   * Those that hold back another watermark of the chain still fire: a new shard takes the latest of
-   * the old watermarks, which would make their outputs late.
    */
   public void retainPostponedTimers() {
     for (Operator operator : operators) {

@@ -2,7 +2,6 @@ package dev.ebb.runtime.operator;
 
 import dev.ebb.api.Stage;
 import dev.ebb.api.compat.ReplayRules;
-import java.util.BitSet;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +31,7 @@ final class EventTimeKeyedOperator extends KeyedOperator {
 
   /** See {@link ChainExecutor#retainPostponedTimers}. */
   void retainPostponedTimers() {
-    retainsPostponedTimers = !precedesEventTimeStageInChain();
+    retainsPostponedTimers = true;
   }
 
   @Override
@@ -62,6 +61,18 @@ final class EventTimeKeyedOperator extends KeyedOperator {
 
   @Override
   public long getWatermarkMs() {
+    long timeMs = getStageWatermarkMs();
+    if (heldWatermarkMs == Long.MAX_VALUE
+        && Objects.requireNonNull(watermark).source instanceof WatermarkMerger merger
+        && merger.getInheritedWatermarks().latestMs() > timeMs) {
+      int keyHash =
+          chain.shardSelector.computeHash(Objects.requireNonNull(stage.keyType()), getKey());
+      return Math.max(timeMs, merger.getInheritedWatermarks().getTimeMs(keyHash));
+    }
+    return timeMs;
+  }
+
+  private long getStageWatermarkMs() {
     return Math.min(Objects.requireNonNull(watermark).getTimeMs(), heldWatermarkMs);
   }
 
@@ -86,8 +97,8 @@ final class EventTimeKeyedOperator extends KeyedOperator {
       }
     } else {
       long dueTimeMs = findEarliestDueTimeMs();
-      if (dueTimeMs <= getWatermarkMs() || next != null) {
-        postponedTimeMs = Math.min(dueTimeMs - 1, getWatermarkMs()) + 1;
+      if (dueTimeMs <= getStageWatermarkMs() || next != null) {
+        postponedTimeMs = Math.min(dueTimeMs - 1, getStageWatermarkMs()) + 1;
         heldRecords.activateQueue();
         return false;
       }
@@ -103,12 +114,12 @@ final class EventTimeKeyedOperator extends KeyedOperator {
 
   @Override
   long getTimerClockMs() {
-    return getWatermarkMs();
+    return getStageWatermarkMs();
   }
 
   @Override
   long getReachedTimeMs() {
-    return getWatermarkMs();
+    return getStageWatermarkMs();
   }
 
   @Override
@@ -118,7 +129,7 @@ final class EventTimeKeyedOperator extends KeyedOperator {
 
   @Override
   long getPassedTimeMs(long timeMs) {
-    return getWatermarkMs();
+    return getStageWatermarkMs();
   }
 
   @Override
@@ -129,19 +140,5 @@ final class EventTimeKeyedOperator extends KeyedOperator {
   private boolean mustPostponeTimers() {
     return getCallNumber() >= chain.maxEventTimeCalls
         || (retainsPostponedTimers && heldRecords.isActive());
-  }
-
-  private boolean precedesEventTimeStageInChain() {
-    var reachedIndexes = new BitSet();
-    reachedIndexes.set(stage.index());
-    for (Stage later : chain.topology.getChain(chain.task).stages()) {
-      if (later.inputs().stream().anyMatch(input -> reachedIndexes.get(input.upstreamIndex()))) {
-        if (later.usesEventTime() || later.operation() instanceof Stage.EventTime) {
-          return true;
-        }
-        reachedIndexes.set(later.index());
-      }
-    }
-    return false;
   }
 }

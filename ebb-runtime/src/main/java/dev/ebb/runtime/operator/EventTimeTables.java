@@ -8,7 +8,7 @@ import java.math.BigInteger;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.IntPredicate;
+import java.util.TreeMap;
 
 /** The tables in which a task tracks event time. Each has one value, which belongs to no key. */
 public final class EventTimeTables {
@@ -43,12 +43,16 @@ public final class EventTimeTables {
     }
     // A key's old and new shards are congruent modulo this number.
     int divisor = BigInteger.valueOf(shardCount).gcd(BigInteger.valueOf(oldShardCount)).intValue();
-    List<byte[]> values = selectValues(valuesByOldShard, old -> old % divisor == shard % divisor);
+    Map<Integer, byte[]> values = new TreeMap<>(valuesByOldShard);
+    values.keySet().removeIf(old -> old % divisor != shard % divisor);
     if (tableName.startsWith(EventTimeSource.TABLE_PREFIX)) {
+      var inherited = new TreeMap<>(values);
+      inherited.keySet().removeIf(old -> old % shardCount != shard);
       return findSettings(stages, tableName)
           .map(
               settings ->
-                  EventTimeSource.mergeStoredValues(values, valuesByOldShard.values(), settings));
+                  EventTimeSource.mergeStoredValues(
+                      values.values(), inherited.values(), valuesByOldShard.values(), settings));
     }
     // A stage that only passes a watermark on has closed no window, and starts anew at its inputs.
     boolean isPassedOn =
@@ -57,7 +61,9 @@ public final class EventTimeTables {
                 stage ->
                     tableName.equals(WatermarkMerger.TABLE_PREFIX + stage.name())
                         && !stage.usesEventTime());
-    return isPassedOn ? Optional.empty() : Optional.of(WatermarkMerger.mergeStoredValues(values));
+    return isPassedOn
+        ? Optional.empty()
+        : Optional.of(WatermarkMerger.mergeStoredValues(values, oldShardCount));
   }
 
   /** Returns nothing if a deploy has removed the table's stage. */
@@ -69,13 +75,5 @@ public final class EventTimeTables {
       }
     }
     return Optional.empty();
-  }
-
-  private static List<byte[]> selectValues(
-      Map<Integer, byte[]> valuesByShard, IntPredicate isSelected) {
-    return valuesByShard.entrySet().stream()
-        .filter(entry -> isSelected.test(entry.getKey()))
-        .map(Map.Entry::getValue)
-        .toList();
   }
 }

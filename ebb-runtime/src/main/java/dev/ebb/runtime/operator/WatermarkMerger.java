@@ -7,6 +7,7 @@ import dev.ebb.runtime.graph.StageGraph;
 import dev.ebb.runtime.keyed.TaskValue;
 import dev.ebb.runtime.watermark.LinkWatermark;
 import dev.ebb.runtime.watermark.MergedWatermark;
+import dev.ebb.runtime.watermark.OldShardWatermarks;
 import dev.ebb.runtime.watermark.Watermark;
 import dev.ebb.runtime.watermark.WatermarkPaths;
 import dev.ebb.runtime.watermark.WatermarkRange;
@@ -15,7 +16,6 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -26,17 +26,17 @@ final class WatermarkMerger implements WatermarkSource {
    *
    * @param reportedTimeMs the confirmed time for the stage's readers. It does not pass an advance
    *     that is still a candidate, whose timers' outputs a later join must wait for.
-   * @param inheritedMs the latest watermark from before a change of the shard count, or 0
+   * @param inherited what {@code merged} has not reached since a change of the shard count
    */
   private record Progress(
       Map<Integer, List<WatermarkRange>> rangesByLink,
       MergedWatermark merged,
       long reportedTimeMs,
-      long inheritedMs) {
+      OldShardWatermarks inherited) {
     /** Returns a state that awaits all senders. */
-    static Progress create(long timeMs, long inheritedMs) {
+    static Progress create(long timeMs, OldShardWatermarks inherited) {
       var merged = new MergedWatermark(Watermark.INITIAL.withTime(timeMs), 0);
-      return new Progress(Map.of(), merged, 0, inheritedMs);
+      return new Progress(Map.of(), merged, 0, inherited);
     }
   }
 
@@ -52,7 +52,7 @@ final class WatermarkMerger implements WatermarkSource {
 
   private static final Codec<Progress> PROGRESS_CODEC =
       LegacyWatermarkMerger.extendCodec(
-          Progress.class, merged -> new Progress(Map.of(), merged, 0, 0));
+          Progress.class, merged -> new Progress(Map.of(), merged, 0, OldShardWatermarks.NONE));
 
   private static final WatermarkRange UNREPORTED = WatermarkRange.of(Watermark.INITIAL);
 
@@ -85,23 +85,34 @@ final class WatermarkMerger implements WatermarkSource {
     limits = MergedWatermark.Limits.of(graph.getStages());
     progress =
         new TaskValue<>(
-            chain.state, TABLE_PREFIX + stage.name(), PROGRESS_CODEC, Progress.create(0, 0));
+            chain.state,
+            TABLE_PREFIX + stage.name(),
+            PROGRESS_CODEC,
+            Progress.create(0, OldShardWatermarks.NONE));
   }
 
   /**
-   * Returns the stored value of a task that takes keys from those with {@code values}. It inherits
-   * the latest of their watermarks, so that no closed window opens again.
+   * Returns the stored value of a task that takes keys from the shards in {@code valuesByShard}.
    */
-  static byte[] mergeStoredValues(List<byte[]> values) {
-    var timesMs = new LongSummaryStatistics();
-    long inheritedMs = 0;
-    for (byte[] value : values) {
-      Progress old = PROGRESS_CODEC.fromByteArray(value);
-      timesMs.accept(old.merged.current().timeMs());
-      inheritedMs = Math.max(inheritedMs, Math.max(old.inheritedMs, timesMs.getMax()));
-    }
+  static byte[] mergeStoredValues(Map<Integer, byte[]> valuesByShard, int oldShardCount) {
+    var timesByShard = new TreeMap<Integer, Long>();
+    var earlier = new ArrayList<OldShardWatermarks>();
+    valuesByShard.forEach(
+        (shard, value) -> {
+          Progress old = PROGRESS_CODEC.fromByteArray(value);
+          timesByShard.put(shard, old.merged.current().timeMs());
+          earlier.add(old.inherited);
+        });
+    long earliestMs = timesByShard.values().stream().min(Long::compare).orElse(0L);
     return PROGRESS_CODEC.toByteArray(
-        Progress.create(Math.min(timesMs.getMin(), inheritedMs), inheritedMs));
+        Progress.create(
+            earliestMs, OldShardWatermarks.create(oldShardCount, timesByShard, earlier)));
+  }
+
+  /** Returns the watermarks that some keys have reached, and the stage has not. */
+  OldShardWatermarks getInheritedWatermarks() {
+    Progress current = progress.peek();
+    return current == null ? OldShardWatermarks.NONE : current.inherited;
   }
 
   void offerLocalWatermark(Edge edge, WatermarkRange range) {
@@ -124,7 +135,7 @@ final class WatermarkMerger implements WatermarkSource {
     Progress stored = progress.get();
     return stored
         .merged
-        .advanceTo(earlierTimerOperators.isEmpty() ? stored.inheritedMs : 0)
+        .advanceTo(earlierTimerOperators.isEmpty() ? stored.inherited.latestMs() : 0)
         .current();
   }
 
@@ -135,7 +146,7 @@ final class WatermarkMerger implements WatermarkSource {
     if (mergeTimeMs != chain.timeMs
         || hasNewLocalRange
         || !offeredByLink.isEmpty()
-        || previous.inheritedMs > previous.merged.current().timeMs()) {
+        || previous.inherited.latestMs() > previous.merged.current().timeMs()) {
       progress.set(mergeInputs(previous));
       mergeTimeMs = chain.timeMs;
       hasNewLocalRange = false;
@@ -145,7 +156,8 @@ final class WatermarkMerger implements WatermarkSource {
   }
 
   private Progress mergeInputs(Progress previous) {
-    MergedWatermark merged = previous.merged.advanceTo(canInheritTime() ? previous.inheritedMs : 0);
+    MergedWatermark merged =
+        previous.merged.advanceTo(canInheritTime() ? previous.inherited.latestMs() : 0);
     var rangesByLink = new TreeMap<Integer, List<WatermarkRange>>();
     var inputs = new ArrayList<>(localRangesByEdge.values());
     for (Link link : links) {
@@ -168,7 +180,10 @@ final class WatermarkMerger implements WatermarkSource {
     merged = merged.mergeRanges(inputs, limits, chain.timeMs);
     allInputs = WatermarkRange.mergeAll(inputs);
     return new Progress(
-        rangesByLink, merged, computeReportedTimeMs(previous, merged), previous.inheritedMs);
+        rangesByLink,
+        merged,
+        computeReportedTimeMs(previous, merged),
+        previous.inherited.removeIfReached(merged.current().timeMs()));
   }
 
   /** An idle stage is still awaited until it has reached its last watermark. */

@@ -41,6 +41,34 @@ class PartitionWatermarkTest {
   }
 
   @Test
+  void waitsForBacklogThatAnotherPartitionHasCaused() {
+    sendCurrentRecords(5, 1, 2);
+    long stallTimeMs = partition.timeMs;
+    sendCurrentRecords(600, 1);
+
+    partition.sendBatch(2, stallTimeMs + 1000);
+    partition.stallFor(DISCONNECTION, 3000);
+    sendCurrentRecords(60, 1);
+    assertHeldAt(stallTimeMs + 1000);
+  }
+
+  @ParameterizedTest(name = "{0} failovers")
+  @ValueSource(ints = {1, 2})
+  void shortensWaitOnceNoFailedOwnerIsSilent(int failoverCount) {
+    sendCurrentRecords(5, 1, 2);
+    long stallTimeMs = partition.timeMs;
+    for (int count = 0; count < failoverCount; count++) {
+      partition.stallFor(DISCONNECTION, 3000);
+    }
+    partition.resetConnections(3000);
+
+    sendCurrentRecords(14, 1);
+    assertHeldAt(stallTimeMs);
+    sendCurrentRecords(1, 1);
+    assertHeldAt(failoverCount == 1 ? partition.timeMs : stallTimeMs);
+  }
+
+  @Test
   void restartsWaitAtSecondFailover() {
     sendCurrentRecords(5, 1, 2);
     long stallTimeMs = partition.timeMs;
@@ -170,7 +198,7 @@ class PartitionWatermarkTest {
     partition.sendBatch(1, TestPartition.START_MS);
     List<PartitionProgress> oldShards = List.of(partition.getProgress(), lagging.getProgress());
     partition =
-        new TestPartition(SETTINGS, PartitionProgress.mergeShards(oldShards, oldShards, SETTINGS));
+        new TestPartition(SETTINGS, PartitionProgress.mergeShards(oldShards, oldShards, oldShards, SETTINGS));
 
     for (int lagMinutes : new int[] {9, 3, 2, 1}) {
       partition.sendBatch(1, partition.timeMs, TestPartition.START_MS - lagMinutes * MINUTE_MS);

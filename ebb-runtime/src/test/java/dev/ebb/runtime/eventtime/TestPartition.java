@@ -64,9 +64,13 @@ final class TestPartition {
     runBlock(IngressStall.of(kind, timeMs - durationMs, timeMs), null);
   }
 
+  void resetConnections(long delayMs) {
+    runBlock(new IngressStall(IngressStall.Kind.BACKPRESSURE, timeMs, 0, List.of(), List.of(), delayMs), null);
+  }
+
   void refuseBatch(long producerId) {
     runBlock(
-        new IngressStall(IngressStall.Kind.BACKPRESSURE, timeMs, 0, List.of(), List.of(producerId)),
+        new IngressStall(IngressStall.Kind.BACKPRESSURE, timeMs, 0, List.of(), List.of(producerId), 0),
         null);
   }
 

@@ -1,5 +1,8 @@
 package dev.ebb.worker.ownership;
 
+import dev.ebb.cluster.metadata.Member;
+import dev.ebb.cluster.control.ControlPlane;
+import java.util.function.BooleanSupplier;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.control.Route;
 import dev.ebb.cluster.io.Cancellable;
@@ -216,10 +219,18 @@ final class TaskRecovery implements AutoCloseable {
 
   private void activateTask(Task task, Ownership ownership) {
     task.getStore().activate();
+    task.watchPreviousOwners(createRejoinCheck(worker.control(), ownership.ranges()));
     listener.onLoaded(new OwnedTask(task, route.epoch(), ownership.checkpoint()));
     if (isLogRead) {
       task.getReplay().markEndOfLog();
     }
+  }
+
+  private static BooleanSupplier createRejoinCheck(ControlPlane control, List<LogRange> ranges) {
+    return () ->
+        ranges.stream()
+            .map(range -> control.getMember(range.writer().node()))
+            .allMatch(member -> member != null && member.status() != Member.Status.FENCED);
   }
 
   private void applyOverride() {

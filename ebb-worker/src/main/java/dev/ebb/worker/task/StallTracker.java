@@ -1,5 +1,6 @@
 package dev.ebb.worker.task;
 
+import java.util.function.BooleanSupplier;
 import dev.ebb.runtime.eventtime.IngressStall;
 import dev.ebb.runtime.eventtime.IngressStall.Kind;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
@@ -26,12 +27,24 @@ final class StallTracker {
   private @Nullable Kind kind;
   private long startTimeMs;
   private long durationMs;
+  private long resetDelayMs;
+
+  /** Null once clients cannot be waiting for a previous owner. */
+  private @Nullable BooleanSupplier haveOwnersRejoined;
+
+  private long failoverTimeMs;
+
+  /** Sets the check whether the nodes of the task's failed owners are members again. */
+  void watchPreviousOwners(BooleanSupplier check) {
+    haveOwnersRejoined = check;
+  }
 
   /** A task that has had another owner was unavailable since its last block, at the earliest. */
   void recordStart(long lastBlockTimeMs, long timeMs) {
     if (updateTimeMs == 0) {
       updateTimeMs = timeMs;
       availableTimeMs = timeMs;
+      failoverTimeMs = lastBlockTimeMs;
       if (lastBlockTimeMs > 0) {
         addStall(Kind.DISCONNECTION, lastBlockTimeMs, timeMs - lastBlockTimeMs);
       }
@@ -46,7 +59,7 @@ final class StallTracker {
         kind == null ? availableTimeMs : startTimeMs,
         /* durationMs= */ 0,
         List.of(),
-        List.copyOf(refusedProducerIds));
+        List.copyOf(refusedProducerIds), /* resetDelayMs= */ 0);
   }
 
   /** Replaces {@link #recordStart}, since the previous owner redirects the producers. */
@@ -68,6 +81,11 @@ final class StallTracker {
           availableTimeMs,
           Math.max(0, stalledMs));
     }
+    if (failoverTimeMs > 0 && haveOwnersRejoined != null && haveOwnersRejoined.getAsBoolean()) {
+      haveOwnersRejoined = null;
+      resetDelayMs = timeMs - failoverTimeMs;
+      addStall(Kind.BACKPRESSURE, timeMs, 0);
+    }
     updateTimeMs = timeMs;
     if (canAdmitBatch && !hasDisconnectedClients) {
       availableTimeMs = timeMs;
@@ -82,9 +100,9 @@ final class StallTracker {
     addStall(isListed ? Kind.BACKPRESSURE : Kind.DISCONNECTION, updateTimeMs - MAX_WAIT_MS, 0);
   }
 
-  /** A disconnection needs a block at once, since the wait for the producers starts with it. */
+  /** A disconnection or its reset needs a block at once, since the timeouts start with it. */
   boolean hasUnloggedDisconnection() {
-    return kind == Kind.DISCONNECTION;
+    return kind == Kind.DISCONNECTION || resetDelayMs > 0;
   }
 
   /** Returns the stall since the last call, or null if there was none. */
@@ -97,8 +115,9 @@ final class StallTracker {
     }
     var stall =
         new IngressStall(
-            kind, startTimeMs, durationMs, delayedProducerIds, List.copyOf(refusedProducerIds));
+            kind, startTimeMs, durationMs, delayedProducerIds, List.copyOf(refusedProducerIds), resetDelayMs);
     kind = null;
+    resetDelayMs = 0;
     durationMs = 0;
     refusedProducerIds.clear();
     return stall;

@@ -1,5 +1,6 @@
 package dev.ebb.worker.task;
 
+import java.util.function.BooleanSupplier;
 import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.control.TaskReport;
@@ -271,6 +272,11 @@ public final class Task {
   /** Returns whether a committed checkpoint holds every input that the task has admitted. */
   public boolean isCheckpointed() {
     return checkpointedBlockNumber == inbox.getNextBlockNumber();
+  }
+
+  /** See {@link StallTracker#watchPreviousOwners}. */
+  public void watchPreviousOwners(BooleanSupplier haveRejoined) {
+    stalls.watchPreviousOwners(haveRejoined);
   }
 
   public TransientState getTransientState() {

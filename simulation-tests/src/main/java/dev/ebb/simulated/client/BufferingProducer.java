@@ -18,12 +18,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Models a Kafka producer of one topic: a bounded buffer for all partitions, a request timeout, and
- * a backoff that doubles. A worker that fails never answers, as after a loss of power.
+ * a backoff that doubles. A worker that fails stays silent until it has rejoined the cluster.
  */
 public final class BufferingProducer {
   private static final Duration LINGER = Duration.ofMillis(10);
   private static final Duration FIRST_BACKOFF = Duration.ofMillis(100);
   private static final Duration CONNECT_TIMEOUT = Duration.ofMillis(100);
+  private static final Duration RETRANSMISSION_INTERVAL = Duration.ofSeconds(1);
   private static final int MAX_BATCH_RECORDS = 50;
 
   /** The settings in which clients differ. */
@@ -97,6 +98,7 @@ public final class BufferingProducer {
       private final ProducerBatch batch;
       private final Duration backoff;
       private Cancellable timeout;
+      private @Nullable TopicService receiver;
       private boolean isSent;
       private boolean isFinished;
 
@@ -126,7 +128,28 @@ public final class BufferingProducer {
         timeout.cancel();
         timeout = loop.schedule(config.requestTimeout, () -> finishAttempt(false));
         leader.callPartition(
-            topic, partition, service -> service.produce(topic, partition, batch, this::onResult));
+            topic, partition, service -> {
+receiver = service;
+service.produce(topic, partition, batch, this::onResult);
+});
+        checkConnectionLater(leader);
+      }
+
+      /** A worker that has rejoined resets the connections of its earlier incarnation. */
+      private void checkConnectionLater(SimulatedNode leader) {
+        loop.schedule(RETRANSMISSION_INTERVAL, () -> checkConnection(leader));
+      }
+
+      private void checkConnection(SimulatedNode leader) {
+        if (!isFinished) {
+          leader.call(
+              service -> {
+                if (!service.equals(receiver)) {
+                  onResult(new ProduceResult.NotLeader());
+                }
+              });
+          checkConnectionLater(leader);
+        }
       }
 
       private void onResult(ProduceResult result) {

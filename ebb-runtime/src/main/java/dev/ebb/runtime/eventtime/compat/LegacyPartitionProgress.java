@@ -1,5 +1,6 @@
 package dev.ebb.runtime.eventtime.compat;
 
+import dev.ebb.runtime.eventtime.OldShardClocks;
 import dev.ebb.api.EventTimeSettings;
 import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.runtime.eventtime.BatchTimes;
@@ -64,14 +65,14 @@ public record LegacyPartitionProgress(
 
   /** A partition that has turned idle counts as started, so its windows keep closing. */
   public PartitionProgress upgrade() {
-    var oldShardClocks = new TreeMap<Long, Long>();
+    var oldShardClocks = new TreeMap<Long, OldShardClocks.Clock>();
     inherited
         .lagging()
         .inputs()
-        .forEach(input -> oldShardClocks.put(input.timeMs(), -input.idleTimer().idleMs()));
+        .forEach(input -> oldShardClocks.put(input.timeMs(), new OldShardClocks.Clock(-input.idleTimer().idleMs(), input.isAwaited())));
     PartitionClock clock = producers;
     if (inherited.latestMs() > producers.getLatestTimeMs()) {
-      oldShardClocks.put(producers.clock().maxEventTimeMs(), -idleTimer.idleMs());
+      oldShardClocks.put(producers.clock().maxEventTimeMs(), new OldShardClocks.Clock(-idleTimer.idleMs(), /* isAwaited= */ true));
       clock =
           PartitionClock.of(
               EventClock.restore(inherited.latestMs(), producers.clock().activityTimeMs()));
