@@ -34,6 +34,7 @@ in which the partition takes records. The price is that every failover delays wi
 | A healthy partition can forget a producer after a minute. | Seed 5000000046 lost 3,078 outputs at a kill during the catch-up from a 10-minute outage. | Long-lived producers are kept for a day, and a jump of the lag starts a wait. |
 | An evicted producer matters only if it was active. | A unit test with 513 producers: two evicted each other before either had sent a second batch. | Any recent eviction selects the long wait. |
 | 72 s for a producer that never returns is rare enough. | Two scenarios on real processes closed no window within 30 to 35 s, since a producer had just finished with one partition. | The wait is cut short once the failed worker's node has rejoined. Limiting it to the idle timeout was rejected: after an accepted loss, the recovered state still shows the producer as active. |
+| A new producer has no backlog that a join must wait for. | Seed 5000000104 lost 20 outputs after a restore. | A first batch during the wait after a stall counts as sent at its start. |
 | After resharding, every new partition can wait for every lagging old one. | From 2 to 3 shards, with an idle timeout of 10 minutes, 10 of 70 records were in closed windows. | Only its heir waits from the start, as before. |
 
 ## Delayed feeds and unused topics

@@ -69,7 +69,7 @@ public record PartitionProgress(
     all.forEach(old -> clocksBySource.putAll(old.clocksBySource));
     return new PartitionProgress(
         latest,
-        ProducerTracker.State.createHolding(earliestMs),
+        ProducerTracker.State.mergeShards(all.stream().map(PartitionProgress::producers).toList(), earliestMs),
         /* activityMs= */ 0,
         oldShardClocks,
         clocksBySource,

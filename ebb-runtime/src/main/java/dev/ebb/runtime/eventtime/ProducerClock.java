@@ -59,19 +59,19 @@ record ProducerClock(
    */
   record Recovery(long sendTimeMs, long lagMs, long endMs) {}
 
-  /** A first batch holds nothing back, so that a stream of short-lived producers does not. */
-  static ProducerClock create(Arrival batch, EventTimeSettings settings) {
+  /**
+   * A first batch holds nothing back, so that a stream of short-lived producers does not. The exception is one that may have waited since {@code stallTimeMs}, unless that is {@link Hold#NO_LIMIT}.
+   */
+  static ProducerClock create(Arrival batch, EventTimeSettings settings, long stallTimeMs) {
     long timeMs = batch.availableMs;
     long advanceMs = batch.getDistanceMs() <= settings.getMaxAge().toMillis() ? timeMs : NEVER;
-    return new ProducerClock(
-        batch.eventTimeMs,
-        batch.getLagMs(),
-        batch.getLagMs(),
-        timeMs,
-        timeMs,
-        advanceMs,
-        /* holdEndMs= */ 0,
-        null);
+    long lagMs = batch.getLagMs();
+    long minLagMs = Math.clamp(stallTimeMs - batch.eventTimeMs, 0, lagMs);
+    Recovery recovery =
+        lagMs - minLagMs > MAX_CURRENT_LAG_MS
+            ? new Recovery(batch.eventTimeMs + minLagMs, lagMs, timeMs + MAX_BATCH_INTERVAL_MS)
+            : null;
+    return new ProducerClock(batch.eventTimeMs, minLagMs, lagMs, timeMs, timeMs, advanceMs, /* holdEndMs= */ 0, recovery);
   }
 
   /** Returns until when it counts as active: the longer it has sent, the longer it may pause. */

@@ -57,10 +57,13 @@ public final class ProducerTracker {
       Map<Long, Hold> holdsByEndMs) {
     public static final State INITIAL = new State(UNSTARTED, 0, 0, 0, Map.of(), Map.of());
 
-    /** Returns a state that stays at {@code eventTimeMs} while its producers reconnect. */
-    static State createHolding(long eventTimeMs) {
-      return new State(
-          UNSTARTED, 0, 0, 0, Map.of(), Map.of(MAX_BACKOFF_MS, new Hold(eventTimeMs, Hold.NO_LIMIT)));
+    /** Returns the state of a new shard, which stays at {@code eventTimeMs} while producers reconnect. */
+    public static State mergeShards(List<State> oldShards, long eventTimeMs) {
+      long sendTimeMs = oldShards.stream()
+          .flatMapToLong(old -> old.clocksById.values().stream().mapToLong(clock -> clock.lastBatchMs() + old.offsetMs))
+          .max()
+          .orElse(Hold.NO_LIMIT);
+      return new State(UNSTARTED, 0, 0, 0, Map.of(), Map.of(MAX_BACKOFF_MS, new Hold(eventTimeMs, sendTimeMs)));
     }
   }
 
@@ -141,7 +144,9 @@ public final class ProducerTracker {
     ProducerClock previous = clocksById.get(producerId);
     if (previous == null) {
       evictIfFull();
-      clocksById.put(producerId, ProducerClock.create(batch, settings));
+      // The brief holds after other producers' batches would pass a stall's time on without end.
+      Hold stallHold = mergeHoldsAfter(availableMs + MAX_PARTITION_SPREAD_MS + DEADLINE_STEP_MS);
+      clocksById.put(producerId, ProducerClock.create(batch, settings, stallHold.sendTimeMs()));
       return false;
     }
     if (previous.findRecovery(availableMs) != null) {
@@ -154,7 +159,7 @@ public final class ProducerTracker {
 
   public Hold getHold() {
     long availableMs = getAvailableMs();
-    Hold merged = mergeAnonymousHolds();
+    Hold merged = mergeHoldsAfter(availableMs);
     for (ProducerClock clock : clocksById.values()) {
       merged = merged.mergeHold(clock.getHold(settings, availableMs));
     }
@@ -215,7 +220,7 @@ public final class ProducerTracker {
     long availableMs = getAvailableMs();
     earlierReconnectEndMs = reconnectEndMs;
     reconnectEndMs = availableMs + RECONNECT_TIMEOUT_MS;
-    Hold hold = stallHold.mergeHold(mergeAnonymousHolds());
+    Hold hold = stallHold.mergeHold(mergeHoldsAfter(availableMs));
     clocksById.replaceAll(
         (_, clock) ->
             availableMs < clock.getUseEndMs()
@@ -267,9 +272,9 @@ public final class ProducerTracker {
     }
   }
 
-  private Hold mergeAnonymousHolds() {
+  private Hold mergeHoldsAfter(long availableMs) {
     Hold merged = Hold.NONE;
-    for (Hold hold : holdsByEndMs.tailMap(getAvailableMs(), /* inclusive= */ false).values()) {
+    for (Hold hold : holdsByEndMs.tailMap(availableMs, /* inclusive= */ false).values()) {
       merged = merged.mergeHold(hold);
     }
     return merged;

@@ -33,9 +33,11 @@ public final class EventTimeTables {
       int oldShardCount,
       int shard,
       int shardCount) {
-    if (tableName.equals(InputConfirmation.TABLE_NAME)
-        || tableName.startsWith(WatermarkBroadcaster.TABLE_PREFIX)) {
-      return Optional.empty(); // The new shard has had no producer, and has broadcast nothing.
+    if (tableName.equals(InputConfirmation.TABLE_NAME)) {
+      return Optional.of(InputConfirmation.mergeStoredValues(valuesByOldShard.values()));
+    }
+    if (tableName.startsWith(WatermarkBroadcaster.TABLE_PREFIX)) {
+      return Optional.empty(); // The new shard has broadcast nothing yet.
     }
     if (tableName.equals(SourceTable.TABLE_NAME)) {
       return Optional.of(

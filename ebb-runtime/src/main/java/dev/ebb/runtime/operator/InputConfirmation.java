@@ -1,5 +1,6 @@
 package dev.ebb.runtime.operator;
 
+import java.util.Collection;
 import dev.ebb.api.EventTimeSettings;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
@@ -34,6 +35,11 @@ final class InputConfirmation implements PartitionSource {
     this.chain = chain;
     state = new TaskValue<>(chain.state, TABLE_NAME, CODEC, ProducerTracker.State.INITIAL);
     producers = new ProducerTracker(SETTINGS, ProducerTracker.State.INITIAL, chain.timeMs);
+  }
+
+  /** Returns the stored value of a new shard, given the {@code values} of all old ones. */
+  static byte[] mergeStoredValues(Collection<byte[]> values) {
+    return CODEC.toByteArray(ProducerTracker.State.mergeShards(values.stream().map(CODEC::fromByteArray).toList(), /* eventTimeMs= */ 0));
   }
 
   @Override
