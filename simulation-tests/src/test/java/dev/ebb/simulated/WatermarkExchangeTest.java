@@ -84,11 +84,14 @@ class WatermarkExchangeTest {
     startCluster(6, /* dropsRecords= */ false);
 
     failsOnNextRecord = true;
+    // Later batches would stay unanswered, and their producers would hold all windows back.
+    simulation.runFor(Duration.ofMillis(2800));
+    client.stopProducing();
     cluster.waitForStatus("a task stops", status -> status.waits().toString().contains("stopped"));
-    long laterTimeMs = cluster.getLoop().getWallTimeMs() + 5000;
+    assertThat(client.listReceived("starts", failingTimeMs)).isEmpty();
 
     cluster.waitUntil(
-        "a later window closes", () -> !client.listReceived("starts", laterTimeMs).isEmpty());
+        "a later window closes", () -> !client.listReceived("starts", failingTimeMs).isEmpty());
     assertThat(cluster.findStatus().orElseThrow().isReady()).isFalse();
   }
 
