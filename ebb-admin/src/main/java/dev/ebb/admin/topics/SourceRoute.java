@@ -61,7 +61,11 @@ public final class SourceRoute {
   }
 
   /** An input topic for whose first record no window must wait. */
-  public record IdleInput(String topic) {}
+  public record IdleInput(String topic) {
+    public IdleInput {
+      Objects.requireNonNull(topic, "topic is missing");
+    }
+  }
 
   /** A batch without records. Its fields are the query parameters of one that has records. */
   public record Heartbeat(
