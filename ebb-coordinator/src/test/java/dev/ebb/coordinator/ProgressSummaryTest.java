@@ -97,11 +97,13 @@ class ProgressSummaryTest {
   void namesConnectorThatJoinWaitsFor() {
     addTask(
         new TaskId(0, 0),
-        List.of(new TaskProgress.Source(1, "upstream", 0, /* lagRecords= */ 70, 0, /* lagMs= */ null)),
+        List.of(
+            new TaskProgress.Source(1, "upstream", 0, /* lagRecords= */ 70, 0, /* lagMs= */ null)),
         new TaskProgress.StageWatermark("clicks", 0, /* tracker= */ null, /* isAwaited= */ true));
 
     assertThat(summary.describeWaits())
-        .containsExactly("joins wait for source 'upstream' of topic 'clicks', which is 70 records behind");
+        .containsExactly(
+            "joins wait for source 'upstream' of topic 'clicks', which is 70 records behind");
   }
 
   private void addPartition(
@@ -126,7 +128,8 @@ class ProgressSummaryTest {
     addTask(task, List.of(), watermark);
   }
 
-  private void addTask(TaskId task, List<TaskProgress.Source> sources, TaskProgress.StageWatermark watermark) {
+  private void addTask(
+      TaskId task, List<TaskProgress.Source> sources, TaskProgress.StageWatermark watermark) {
     var progress = new TaskProgress(sources, List.of(watermark), List.of(), List.of(), List.of());
     summary.addTask(
         new TaskReport(

@@ -10,14 +10,16 @@ import java.util.List;
  * @param durationMs the part of the time since the previous block that does not count as available
  * @param delayedProducerIds the producers that wait for an answer
  * @param refusedProducerIds the producers that must send a batch again
- * @param resetDelayMs 0, or how long after a disconnection's start the nodes of the previous owners have just rejoined, which ends all connections to them
+ * @param resetDelayMs 0, or how long after a disconnection's start the nodes of the previous owners
+ *     have just rejoined, which ends all connections to them
  */
 public record IngressStall(
     Kind kind,
     long startTimeMs,
     long durationMs,
     List<Long> delayedProducerIds,
-    List<Long> refusedProducerIds, long resetDelayMs) {
+    List<Long> refusedProducerIds,
+    long resetDelayMs) {
   /** Each kind includes the earlier ones. The ordinals are logged. */
   public enum Kind {
     /** Only the listed producers were held back. */
@@ -30,6 +32,7 @@ public record IngressStall(
 
   /** Returns a stall that has lasted from {@code startTimeMs} to {@code endTimeMs}. */
   public static IngressStall of(Kind kind, long startTimeMs, long endTimeMs) {
-    return new IngressStall(kind, startTimeMs, endTimeMs - startTimeMs, List.of(), List.of(), /* resetDelayMs= */ 0);
+    return new IngressStall(
+        kind, startTimeMs, endTimeMs - startTimeMs, List.of(), List.of(), /* resetDelayMs= */ 0);
   }
 }

@@ -78,7 +78,9 @@ public final class OldShardClocks {
         clocksByEventTimeMs.remove(clockMs);
         // Its next records may count as current, so it must not wait for the whole idle timeout.
         long timeoutMs = lagMs > MIN_LAG_MS ? idleTimeoutMs : ProducerClock.MAX_BATCH_INTERVAL_MS;
-        clocksByEventTimeMs.put(timeMs, new Clock(availableMs + Math.min(0, timeoutMs - idleTimeoutMs), /* isAwaited= */ true));
+        clocksByEventTimeMs.put(
+            timeMs,
+            new Clock(availableMs + Math.min(0, timeoutMs - idleTimeoutMs), /* isAwaited= */ true));
         hasAdvanced = true;
       }
     }

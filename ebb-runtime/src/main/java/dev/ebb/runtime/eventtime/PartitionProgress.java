@@ -41,7 +41,8 @@ public record PartitionProgress(
    * source from any of {@code all} old shards. It is the one heir of the {@code inherited} ones.
    */
   public static PartitionProgress mergeShards(
-      List<PartitionProgress> predecessors, List<PartitionProgress> inherited,
+      List<PartitionProgress> predecessors,
+      List<PartitionProgress> inherited,
       List<PartitionProgress> all,
       EventTimeSettings settings) {
     List<PartitionProgress> used =
@@ -61,7 +62,10 @@ public record PartitionProgress(
         long extraLagMs = old.clock.clock().activityTimeMs() - timeMs - latestLagMs;
         if (Math.min(extraLagMs, latest.getLatestTimeMs() - timeMs)
             > disorderMs + OldShardClocks.MIN_LAG_MS) {
-          oldShardClocks.merge(timeMs, new OldShardClocks.Clock(0, inherited.contains(old)), (first, second) -> first.isAwaited() ? first : second);
+          oldShardClocks.merge(
+              timeMs,
+              new OldShardClocks.Clock(0, inherited.contains(old)),
+              (first, second) -> first.isAwaited() ? first : second);
         }
       }
     }
@@ -69,7 +73,8 @@ public record PartitionProgress(
     all.forEach(old -> clocksBySource.putAll(old.clocksBySource));
     return new PartitionProgress(
         latest,
-        ProducerTracker.State.mergeShards(all.stream().map(PartitionProgress::producers).toList(), earliestMs),
+        ProducerTracker.State.mergeShards(
+            all.stream().map(PartitionProgress::producers).toList(), earliestMs),
         /* activityMs= */ 0,
         oldShardClocks,
         clocksBySource,

@@ -60,7 +60,9 @@ record ProducerClock(
   record Recovery(long sendTimeMs, long lagMs, long endMs) {}
 
   /**
-   * A first batch holds nothing back, so that a stream of short-lived producers does not. The exception is one that may have waited since {@code stallTimeMs}, unless that is {@link Hold#NO_LIMIT}.
+   * A first batch holds nothing back, so that a stream of short-lived producers does not. The
+   * exception is one that may have waited since {@code stallTimeMs}, unless that is {@link
+   * Hold#NO_LIMIT}.
    */
   static ProducerClock create(Arrival batch, EventTimeSettings settings, long stallTimeMs) {
     long timeMs = batch.availableMs;
@@ -71,7 +73,15 @@ record ProducerClock(
         lagMs - minLagMs > MAX_CURRENT_LAG_MS
             ? new Recovery(batch.eventTimeMs + minLagMs, lagMs, timeMs + MAX_BATCH_INTERVAL_MS)
             : null;
-    return new ProducerClock(batch.eventTimeMs, minLagMs, lagMs, timeMs, timeMs, advanceMs, /* holdEndMs= */ 0, recovery);
+    return new ProducerClock(
+        batch.eventTimeMs,
+        minLagMs,
+        lagMs,
+        timeMs,
+        timeMs,
+        advanceMs,
+        /* holdEndMs= */ 0,
+        recovery);
   }
 
   /** Returns until when it counts as active: the longer it has sent, the longer it may pause. */
@@ -137,7 +147,9 @@ record ProducerClock(
   }
 
   ProducerClock limitRecovery(long maxEndMs) {
-    return recovery == null || recovery.endMs <= maxEndMs ? this : withRecovery(new Recovery(recovery.sendTimeMs, recovery.lagMs, maxEndMs));
+    return recovery == null || recovery.endMs <= maxEndMs
+        ? this
+        : withRecovery(new Recovery(recovery.sendTimeMs, recovery.lagMs, maxEndMs));
   }
 
   private ProducerClock withRecovery(Recovery updated) {
@@ -172,7 +184,8 @@ record ProducerClock(
 
   /** A current producer's sudden lag shows that another partition has held it back. */
   private boolean startsBacklog(Arrival batch, EventTimeSettings settings) {
-    return lastLagMs <= getMaxJitterMs(settings) && batch.getLagMs() - lastLagMs > getMaxJitterMs(settings);
+    return lastLagMs <= getMaxJitterMs(settings)
+        && batch.getLagMs() - lastLagMs > getMaxJitterMs(settings);
   }
 
   private static long getMaxJitterMs(EventTimeSettings settings) {

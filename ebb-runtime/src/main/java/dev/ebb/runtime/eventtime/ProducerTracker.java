@@ -1,8 +1,8 @@
 package dev.ebb.runtime.eventtime;
 
-import java.util.Collection;
 import dev.ebb.api.EventTimeSettings;
 import dev.ebb.cluster.control.TaskProgress;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -53,17 +53,28 @@ public final class ProducerTracker {
    */
   public record State(
       long offsetMs,
-      long overflowEndMs, long reconnectEndMs, long earlierReconnectEndMs, Map<Long, ProducerClock> clocksById,
+      long overflowEndMs,
+      long reconnectEndMs,
+      long earlierReconnectEndMs,
+      Map<Long, ProducerClock> clocksById,
       Map<Long, Hold> holdsByEndMs) {
     public static final State INITIAL = new State(UNSTARTED, 0, 0, 0, Map.of(), Map.of());
 
-    /** Returns the state of a new shard, which stays at {@code eventTimeMs} while producers reconnect. */
+    /**
+     * Returns the state of a new shard, which stays at {@code eventTimeMs} while producers
+     * reconnect.
+     */
     public static State mergeShards(List<State> oldShards, long eventTimeMs) {
-      long sendTimeMs = oldShards.stream()
-          .flatMapToLong(old -> old.clocksById.values().stream().mapToLong(clock -> clock.lastBatchMs() + old.offsetMs))
-          .max()
-          .orElse(Hold.NO_LIMIT);
-      return new State(UNSTARTED, 0, 0, 0, Map.of(), Map.of(MAX_BACKOFF_MS, new Hold(eventTimeMs, sendTimeMs)));
+      long sendTimeMs =
+          oldShards.stream()
+              .flatMapToLong(
+                  old ->
+                      old.clocksById.values().stream()
+                          .mapToLong(clock -> clock.lastBatchMs() + old.offsetMs))
+              .max()
+              .orElse(Hold.NO_LIMIT);
+      return new State(
+          UNSTARTED, 0, 0, 0, Map.of(), Map.of(MAX_BACKOFF_MS, new Hold(eventTimeMs, sendTimeMs)));
     }
   }
 
@@ -99,7 +110,11 @@ public final class ProducerTracker {
     clocksById.values().removeIf(clock -> availableMs >= clock.getExpiryMs());
     holdsByEndMs.headMap(availableMs, /* inclusive= */ true).clear();
     return new State(
-        offsetMs, overflowEndMs, reconnectEndMs, earlierReconnectEndMs, new LinkedHashMap<>(clocksById),
+        offsetMs,
+        overflowEndMs,
+        reconnectEndMs,
+        earlierReconnectEndMs,
+        new LinkedHashMap<>(clocksById),
         new LinkedHashMap<>(holdsByEndMs));
   }
 

@@ -39,9 +39,16 @@ final class EventTimeSource implements PartitionSource {
 
   /** See {@link PartitionProgress#mergeShards}. */
   static byte[] mergeStoredValues(
-      Collection<byte[]> values, Collection<byte[]> inheritedValues, Collection<byte[]> allValues, EventTimeSettings settings) {
+      Collection<byte[]> values,
+      Collection<byte[]> inheritedValues,
+      Collection<byte[]> allValues,
+      EventTimeSettings settings) {
     return CODEC.toByteArray(
-        PartitionProgress.mergeShards(decodeValues(values), decodeValues(inheritedValues), decodeValues(allValues), settings));
+        PartitionProgress.mergeShards(
+            decodeValues(values),
+            decodeValues(inheritedValues),
+            decodeValues(allValues),
+            settings));
   }
 
   @Override

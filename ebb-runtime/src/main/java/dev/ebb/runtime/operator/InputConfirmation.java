@@ -1,6 +1,5 @@
 package dev.ebb.runtime.operator;
 
-import java.util.Collection;
 import dev.ebb.api.EventTimeSettings;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
@@ -12,6 +11,7 @@ import dev.ebb.runtime.eventtime.SourceTable;
 import dev.ebb.runtime.keyed.TaskValue;
 import dev.ebb.runtime.watermark.Watermark;
 import java.time.Duration;
+import java.util.Collection;
 
 /**
  * Confirms up to which time a partition is complete, for the joins that read it. The records'
@@ -39,7 +39,9 @@ final class InputConfirmation implements PartitionSource {
 
   /** Returns the stored value of a new shard, given the {@code values} of all old ones. */
   static byte[] mergeStoredValues(Collection<byte[]> values) {
-    return CODEC.toByteArray(ProducerTracker.State.mergeShards(values.stream().map(CODEC::fromByteArray).toList(), /* eventTimeMs= */ 0));
+    return CODEC.toByteArray(
+        ProducerTracker.State.mergeShards(
+            values.stream().map(CODEC::fromByteArray).toList(), /* eventTimeMs= */ 0));
   }
 
   @Override

@@ -198,7 +198,8 @@ class PartitionWatermarkTest {
     partition.sendBatch(1, TestPartition.START_MS);
     List<PartitionProgress> oldShards = List.of(partition.getProgress(), lagging.getProgress());
     partition =
-        new TestPartition(SETTINGS, PartitionProgress.mergeShards(oldShards, oldShards, oldShards, SETTINGS));
+        new TestPartition(
+            SETTINGS, PartitionProgress.mergeShards(oldShards, oldShards, oldShards, SETTINGS));
 
     for (int lagMinutes : new int[] {9, 3, 2, 1}) {
       partition.sendBatch(1, partition.timeMs, TestPartition.START_MS - lagMinutes * MINUTE_MS);

@@ -65,12 +65,15 @@ final class TestPartition {
   }
 
   void resetConnections(long delayMs) {
-    runBlock(new IngressStall(IngressStall.Kind.BACKPRESSURE, timeMs, 0, List.of(), List.of(), delayMs), null);
+    runBlock(
+        new IngressStall(IngressStall.Kind.BACKPRESSURE, timeMs, 0, List.of(), List.of(), delayMs),
+        null);
   }
 
   void refuseBatch(long producerId) {
     runBlock(
-        new IngressStall(IngressStall.Kind.BACKPRESSURE, timeMs, 0, List.of(), List.of(producerId), 0),
+        new IngressStall(
+            IngressStall.Kind.BACKPRESSURE, timeMs, 0, List.of(), List.of(producerId), 0),
         null);
   }
 

@@ -1,11 +1,11 @@
 package dev.ebb.worker.task;
 
-import java.util.function.BooleanSupplier;
 import dev.ebb.runtime.eventtime.IngressStall;
 import dev.ebb.runtime.eventtime.IngressStall.Kind;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Observes how a task holds its producers back, which its inputs do not show. */
@@ -59,7 +59,8 @@ final class StallTracker {
         kind == null ? availableTimeMs : startTimeMs,
         /* durationMs= */ 0,
         List.of(),
-        List.copyOf(refusedProducerIds), /* resetDelayMs= */ 0);
+        List.copyOf(refusedProducerIds),
+        /* resetDelayMs= */ 0);
   }
 
   /** Replaces {@link #recordStart}, since the previous owner redirects the producers. */
@@ -115,7 +116,12 @@ final class StallTracker {
     }
     var stall =
         new IngressStall(
-            kind, startTimeMs, durationMs, delayedProducerIds, List.copyOf(refusedProducerIds), resetDelayMs);
+            kind,
+            startTimeMs,
+            durationMs,
+            delayedProducerIds,
+            List.copyOf(refusedProducerIds),
+            resetDelayMs);
     kind = null;
     resetDelayMs = 0;
     durationMs = 0;

@@ -1,6 +1,5 @@
 package dev.ebb.worker.task;
 
-import java.util.function.BooleanSupplier;
 import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.control.TaskReport;
@@ -27,6 +26,7 @@ import dev.ebb.worker.topic.ProducerBatch;
 import dev.ebb.worker.trace.TaskTracer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

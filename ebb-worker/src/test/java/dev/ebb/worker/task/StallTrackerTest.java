@@ -17,7 +17,8 @@ class StallTrackerTest {
     assertThat(tracker.takeStall(List.of())).isNull();
 
     recordTick(tracker, 4000, /* canAdmitBatch= */ true);
-    assertThat(tracker.takeStall(List.of())).isEqualTo(new IngressStall(Kind.PAUSE, 1000, 2500, List.of(), List.of(), 0));
+    assertThat(tracker.takeStall(List.of()))
+        .isEqualTo(new IngressStall(Kind.PAUSE, 1000, 2500, List.of(), List.of(), 0));
     recordTick(tracker, 4100, /* canAdmitBatch= */ true);
     assertThat(tracker.takeStall(List.of())).isNull();
   }
@@ -27,7 +28,8 @@ class StallTrackerTest {
     tracker.recordStart(/* lastBlockTimeMs= */ 1000, 9000);
 
     assertThat(tracker.hasUnloggedDisconnection()).isTrue();
-    assertThat(tracker.takeStall(List.of())).isEqualTo(IngressStall.of(Kind.DISCONNECTION, 1000, 9000));
+    assertThat(tracker.takeStall(List.of()))
+        .isEqualTo(IngressStall.of(Kind.DISCONNECTION, 1000, 9000));
   }
 
   @Test
@@ -51,7 +53,8 @@ class StallTrackerTest {
     next.recordStart(/* lastBlockTimeMs= */ 1000, 60_100);
     recordTick(next, 60_100, /* canAdmitBatch= */ true);
 
-    assertThat(next.takeStall(List.of(8L))).isEqualTo(new IngressStall(Kind.PAUSE, 59_500, 100, List.of(8L), List.of(7L), 0));
+    assertThat(next.takeStall(List.of(8L)))
+        .isEqualTo(new IngressStall(Kind.PAUSE, 59_500, 100, List.of(8L), List.of(7L), 0));
   }
 
   private static void recordTick(StallTracker target, long timeMs, boolean canAdmitBatch) {

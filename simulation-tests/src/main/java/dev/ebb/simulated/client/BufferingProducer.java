@@ -128,10 +128,12 @@ public final class BufferingProducer {
         timeout.cancel();
         timeout = loop.schedule(config.requestTimeout, () -> finishAttempt(false));
         leader.callPartition(
-            topic, partition, service -> {
-receiver = service;
-service.produce(topic, partition, batch, this::onResult);
-});
+            topic,
+            partition,
+            service -> {
+              receiver = service;
+              service.produce(topic, partition, batch, this::onResult);
+            });
         checkConnectionLater(leader);
       }
 

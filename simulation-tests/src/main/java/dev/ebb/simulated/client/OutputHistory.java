@@ -18,7 +18,7 @@ final class OutputHistory {
   private final Consumer<Message> onNewMessage;
   private final NavigableMap<Long, Message> messages = new TreeMap<>();
 
-  private boolean isRestored;
+  private int allowedJumpCount;
 
   OutputHistory(TopicService.TopicDescriptor topic, int partition, Consumer<Message> onNewMessage) {
     this.topic = topic;
@@ -27,7 +27,7 @@ final class OutputHistory {
   }
 
   void allowRestoreJump() {
-    isRestored = true;
+    allowedJumpCount++;
   }
 
   void forEachRecord(BiConsumer<Long, Message> consumer) {
@@ -40,15 +40,17 @@ final class OutputHistory {
 
   /**
    * Adds fetched records, which start at or before {@link #getEndOffset}, or after the one jump of
-   * a restore.
+   * each restore.
    */
   void addRecords(FetchResult.Records records) {
     long offset = records.baseOffset();
     for (Message message : records.messages()) {
-      if (offset == getEndOffset()
-          || (isRestored
-              && Discontinuity.hasSkipped(offset)
-              && !Discontinuity.hasSkipped(getEndOffset()))) {
+      boolean isJump =
+          allowedJumpCount > 0 && offset > getEndOffset() && Discontinuity.hasSkipped(offset);
+      if (isJump) {
+        allowedJumpCount--;
+      }
+      if (isJump || offset == getEndOffset()) {
         messages.put(offset, message);
         onNewMessage.accept(message);
       }

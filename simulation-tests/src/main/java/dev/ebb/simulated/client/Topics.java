@@ -30,12 +30,14 @@ public final class Topics {
   }
 
   /** Passes each output, restored ones too, to {@code observer} once, with its topic's name. */
-  public void consumeOutputs(BiConsumer<String, Message> observer) {
+  public void consumeOutputs(int restoreCount, BiConsumer<String, Message> observer) {
     for (TopicDescriptor topic : descriptors) {
       for (int partition = 0; !topic.isInput() && partition < topic.partitionCount(); partition++) {
         var history =
             new OutputHistory(topic, partition, message -> observer.accept(topic.name(), message));
-        history.allowRestoreJump();
+        for (int count = 0; count < restoreCount; count++) {
+          history.allowRestoreJump();
+        }
         var _ = new PartitionConsumer(cluster, history);
       }
     }

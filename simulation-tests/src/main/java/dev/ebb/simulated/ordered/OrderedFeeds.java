@@ -52,7 +52,7 @@ final class OrderedFeeds {
     loop = cluster.getLoop();
     random = cluster.getSimulation().getRandom();
     topics = new Topics(cluster);
-    topics.consumeOutputs(workload::addOutput);
+    topics.consumeOutputs(workload.getRestoreCount(), workload::addOutput);
     rowProducer = createProducer(OrderedWorkload.ROW_TOPIC, 0);
     loop.schedulePeriodically(ROW_INTERVAL, this::sendRow);
     sendRow();

@@ -180,7 +180,7 @@ public final class OrderedScenario {
     waitForFeeds(() -> feeds.hasSentAllBefore(stopTimeMs) && feeds.isFullyAcknowledged());
     cluster.waitForStatus("all tasks run", ClusterStatus::isReady);
     SimulatedCluster restored = restoreBackup();
-    workload.clearOutputs();
+    workload.recordRestore();
     startFeeds(restored, stopTimeMs);
   }
 

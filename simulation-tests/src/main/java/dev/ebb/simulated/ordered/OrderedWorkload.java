@@ -31,6 +31,7 @@ final class OrderedWorkload {
   private final Map<String, Long> sumsByWindow = new TreeMap<>();
   private final Set<String> expectedOutputs = new LinkedHashSet<>();
   private final Set<String> actualOutputs = new HashSet<>();
+  private int restoreCount;
   private long endTimeMs = Long.MAX_VALUE;
 
   OrderedWorkload(EventTimeSettings settings, boolean joinsTrackedStreams) {
@@ -109,8 +110,13 @@ final class OrderedWorkload {
   }
 
   /** Prepares for a restored cluster, which has the earlier outputs again. */
-  void clearOutputs() {
+  void recordRestore() {
     actualOutputs.clear();
+    restoreCount++;
+  }
+
+  int getRestoreCount() {
+    return restoreCount;
   }
 
   /** Call it once all readings before the end time have been sent. */

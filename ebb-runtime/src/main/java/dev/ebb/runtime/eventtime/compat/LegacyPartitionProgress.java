@@ -1,10 +1,10 @@
 package dev.ebb.runtime.eventtime.compat;
 
-import dev.ebb.runtime.eventtime.OldShardClocks;
 import dev.ebb.api.EventTimeSettings;
 import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.runtime.eventtime.BatchTimes;
 import dev.ebb.runtime.eventtime.EventClock;
+import dev.ebb.runtime.eventtime.OldShardClocks;
 import dev.ebb.runtime.eventtime.PartitionClock;
 import dev.ebb.runtime.eventtime.PartitionProgress;
 import dev.ebb.runtime.eventtime.PartitionUpdate;
@@ -69,10 +69,16 @@ public record LegacyPartitionProgress(
     inherited
         .lagging()
         .inputs()
-        .forEach(input -> oldShardClocks.put(input.timeMs(), new OldShardClocks.Clock(-input.idleTimer().idleMs(), input.isAwaited())));
+        .forEach(
+            input ->
+                oldShardClocks.put(
+                    input.timeMs(),
+                    new OldShardClocks.Clock(-input.idleTimer().idleMs(), input.isAwaited())));
     PartitionClock clock = producers;
     if (inherited.latestMs() > producers.getLatestTimeMs()) {
-      oldShardClocks.put(producers.clock().maxEventTimeMs(), new OldShardClocks.Clock(-idleTimer.idleMs(), /* isAwaited= */ true));
+      oldShardClocks.put(
+          producers.clock().maxEventTimeMs(),
+          new OldShardClocks.Clock(-idleTimer.idleMs(), /* isAwaited= */ true));
       clock =
           PartitionClock.of(
               EventClock.restore(inherited.latestMs(), producers.clock().activityTimeMs()));
