@@ -2,6 +2,7 @@ package dev.ebb.api.codec;
 
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
+import java.lang.reflect.Array;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
@@ -117,10 +118,21 @@ final class ClassFields {
     }
   }
 
+  /** Returns what the constructor without parameters gives {@code field}, or else 0 or null. */
+  @Nullable Object createInitialValue(Field field) {
+    return type.isRecord() || !hasDefaultConstructor(type)
+        ? Array.get(Array.newInstance(field.getType(), 1), 0)
+        : readField(field, callConstructor(findConstructor(type, /* omitsFields= */ true)));
+  }
+
   /** Takes the components of a record, and no arguments for a plain class. */
   Object createInstance(@Nullable Object... components) {
+    return callConstructor(constructor.get(), components);
+  }
+
+  private Object callConstructor(Constructor<?> selected, @Nullable Object... arguments) {
     try {
-      return constructor.get().newInstance(components);
+      return selected.newInstance(arguments);
     } catch (ReflectiveOperationException | IllegalArgumentException e) {
       if (e.getCause() instanceof Error error) {
         throw error;

@@ -1,6 +1,5 @@
 package dev.ebb.api.codec;
 
-import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.util.BitSet;
 import java.util.List;
@@ -108,7 +107,7 @@ final class NamedFieldsContent implements ObjectCodec.Content {
             "field %s.%s of an untyped value is replaced by %s"
                 .formatted(type.getSimpleName(), removedName, added.getName()));
       }
-      values[index] = Array.get(Array.newInstance(added.getType(), 1), 0);
+      values[index] = classFields.createInitialValue(added);
     }
     return values;
   }

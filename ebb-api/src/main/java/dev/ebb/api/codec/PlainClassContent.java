@@ -3,6 +3,7 @@ package dev.ebb.api.codec;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -70,10 +71,20 @@ final class PlainClassContent implements ObjectCodec.Content {
 
   @Override
   public Object readContent(int kind, int objectIndex, Decoder decoder) {
+    BitSet addedIndexes =
+        kind == Schema.ObjectOf.CONVERTED_KIND
+            ? BitSet.valueOf(decoder.readBytes().toByteArray())
+            : null;
     Object value = classFields.createInstance();
     ObjectTable.of(decoder).setObject(objectIndex, value);
     for (int index = 0; index < fields.size(); index++) {
       ClassFields.writeField(fields.get(index), value, codecs.get(index).decode(decoder));
+    }
+    if (addedIndexes != null) {
+      addedIndexes.stream()
+          .mapToObj(fields::get)
+          .forEach(
+              field -> ClassFields.writeField(field, value, classFields.createInitialValue(field)));
     }
     return value;
   }

@@ -70,6 +70,9 @@ public sealed interface Schema {
 
     /** An instance of a subclass, for which a {@link Dynamic} replaces the content. */
     public static final int SUBCLASS_KIND = 1;
+
+    /** A converted object, which is never stored. A bit set of its added fields comes first. */
+    public static final int CONVERTED_KIND = 63;
   }
 
   /** A value of the JDK's class {@code typeName}, such as a time or a decimal. */

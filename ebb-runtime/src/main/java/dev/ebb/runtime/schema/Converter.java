@@ -3,6 +3,7 @@ package dev.ebb.runtime.schema;
 import dev.ebb.api.codec.DecodingException;
 import dev.ebb.api.codec.Schema;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 
@@ -73,13 +74,14 @@ interface Converter {
         (datum.getParts().isEmpty() ? nullFailure : ofPart(0, value)).convert(datum, results);
   }
 
-  static Converter ofInstance(String typeName, Converter content) {
+  static Converter ofInstance(String typeName, Converter content, BitSet addedFields) {
     return (datum, results) -> {
       var instance = (Datum.Instance) datum;
       var converted = new Datum.Instance(instance.kind, instance.content);
       Datum earlier = results.putIfAbsent(new SharedUse(instance, typeName), converted);
       if (earlier == null && instance.kind != Schema.ObjectOf.SUBCLASS_KIND) {
         converted.content = content.convert(instance.content, results);
+        converted.addedFields.or(addedFields);
       }
       return earlier == null ? converted : earlier;
     };

@@ -1,6 +1,7 @@
 package dev.ebb.runtime.schema;
 
 import dev.ebb.api.codec.Schema;
+import java.util.BitSet;
 import java.util.List;
 
 /** An encoded value as its {@link Schema} describes it, without the pipeline's classes. */
@@ -32,6 +33,9 @@ public sealed interface Datum {
   final class Instance implements Datum {
     final int kind;
     Datum content;
+
+    /** The indexes of the fields that a conversion has added. */
+    final BitSet addedFields = new BitSet(0);
 
     Instance(int kind, Datum content) {
       this.kind = kind;

@@ -107,7 +107,12 @@ final class DatumWriter {
     if (earlierIndex != null) {
       output.writeSignedVarLong((long) earlierIndex - instanceCount);
     } else {
-      output.writeSignedVarLong(instance.kind);
+      if (instance.addedFields.isEmpty()) {
+        output.writeSignedVarLong(instance.kind);
+      } else {
+        output.writeSignedVarLong(ObjectOf.CONVERTED_KIND);
+        output.writeBytes(Bytes.wrap(instance.addedFields.toByteArray()));
+      }
       writeValue(instance.getContentSchema(schema), instance.content);
     }
   }

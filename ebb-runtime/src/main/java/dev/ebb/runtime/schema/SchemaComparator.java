@@ -20,6 +20,7 @@ import dev.ebb.runtime.schema.Change.Severity;
 import dev.ebb.runtime.schema.compat.DocumentReset;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -398,9 +399,21 @@ final class SchemaComparator {
       addTypeChange(
           dropsDuplicates ? Severity.LOSSY : Severity.COMPATIBLE, written, expected, location);
     }
+    var addedFields = new BitSet();
+    if (written.content() instanceof RecordOf from && expected.content() instanceof RecordOf to) {
+      addedFields.set(0, to.fields().size());
+      int[] indexes = matchFields(from, to);
+      for (int index = 0; index < indexes.length; index++) {
+        if (indexes[index] >= 0
+            && !discardedFields.contains(new Field(from, from.fields().get(index).name()))) {
+          addedFields.clear(indexes[index]);
+        }
+      }
+    }
     return Converter.ofInstance(
         Schemas.describeType(expected),
-        compareSchemas(written.content(), expected.content(), location));
+        compareSchemas(written.content(), expected.content(), location),
+        addedFields);
   }
 
   private Converter compareDocuments(Document written, Document expected) {

@@ -70,6 +70,7 @@ public final class Schemas {
   static Optional<Datum> findDefault(Schema schema) {
     return switch (schema) {
       case Scalar scalar -> Optional.of(new Datum.Leaf(getZero(scalar)));
+      case NullableOf(NullableOf _) -> Optional.of(Datum.Sequence.of(Datum.Sequence.EMPTY));
       case NullableOf _, ListOf _, MapOf _ -> Optional.of(Datum.Sequence.EMPTY);
       case RecordOf(_, List<Member> fields) -> {
         List<Datum> defaults =

@@ -10,9 +10,11 @@ import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.DecodingException;
 import dev.ebb.api.codec.Schema;
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -40,10 +42,12 @@ final class FieldConversionTest {
 
     final class Stop {
       boolean isLate;
+      int limit = 10;
+      final List<String> notes = new ArrayList<>();
       long parcelCount;
     }
 
-    record Trip(Map<String, Stop> stopsByName, Deque<Stop> stops) {}
+    record Trip(Map<String, Stop> stopsByName, Deque<Stop> stops, Optional<String> driver) {}
 
     sealed interface Event {}
 
@@ -107,6 +111,18 @@ final class FieldConversionTest {
 
     assertThat(trip.stops.getLast()).isSameAs(trip.stopsByName.get("a"));
     assertThat(trip.stops).extracting(each -> each.parcelCount).containsExactly(0L, 4L);
+  }
+
+  @Test
+  void givesAddedFieldsTheirInitialValues() {
+    After.Trip trip =
+        convertValue(
+            new Before.Trip(new Before.Stop(), List.of(new Before.Stop()), Map.of()),
+            After.Trip.class);
+
+    assertThat(trip.driver).isEmpty();
+    assertThat(trip.stops.getFirst().limit).isEqualTo(10);
+    assertThat(trip.stops.getFirst().notes).isEmpty();
   }
 
   @Test
