@@ -88,7 +88,7 @@ final class ChainKeys {
       return;
     }
     String loss =
-        "%d state entries of the stages %s, whose keys no version of the pipeline can decode"
+        "%d state entries of the stages %s, whose keys no version can decode to their text form"
             .formatted(lostEntryCount, listKeyedStages());
     if (!isLossAllowed) {
       throw new IOException(

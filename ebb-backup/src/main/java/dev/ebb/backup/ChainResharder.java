@@ -1,7 +1,6 @@
 package dev.ebb.backup;
 
 import dev.ebb.api.KeyType;
-import dev.ebb.api.Stage;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
@@ -140,27 +139,14 @@ final class ChainResharder {
                 if (old.id().shard() == 0 || !ReplicatedTables.isInEveryShard(tableName)) {
                   spillToAllShards(tableName, key, value);
                 }
-              } else if (keyed != null
-                  && !keyed.canMoveEntry(key, old.id().shard(), tasks.size())) {
-                throw createInexactKeyException();
               } else if (keyed == null
+                  || !keyed.canMoveEntry(key, old.id().shard(), tasks.size())
                   || !keyed.tryMoveEntry(
                       key, value, encoded -> keys.findHash(encoded, old.id().shard()))) {
                 keys.countLostEntry();
               }
             });
     old.store().releaseIndexes();
-  }
-
-  private IllegalArgumentException createInexactKeyException() {
-    return new IllegalArgumentException(
-        ("release 0.1.0 stored a key of the stages %s without all that determines its shard, such"
-                + " as a zone or nanoseconds; restore without --shards")
-            .formatted(
-                chain.stages().stream()
-                    .filter(stage -> stage.keyType() != null)
-                    .map(Stage::name)
-                    .toList()));
   }
 
   private void spillToAllShards(String tableName, Bytes oldKey, Bytes value) {

@@ -7,6 +7,9 @@ import dev.ebb.api.KeyType;
 import dev.ebb.api.Pipeline;
 import dev.ebb.api.codec.Codecs;
 import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -32,6 +35,8 @@ class ReshardingLossTest extends RestoreFixture {
 
     record Key(Color color, long number) {}
   }
+
+  record TaggedKey(Set<Long> tags) {}
 
   private boolean isFirstVersionBroken;
 
@@ -59,6 +64,19 @@ class ReshardingLossTest extends RestoreFixture {
 
     isLossAllowed = true;
     verifyCountsAfterRollback(KEY_COUNT / 2);
+  }
+
+  @Test
+  void refusesKeysThatDecodeToAnotherTextForm() throws Exception {
+    startCluster(
+        createCountingPipeline(
+            number -> new TaggedKey(new TreeSet<>(List.of(number, -1L, 64L))),
+            KeyType.of(Codecs.ofFields(TaggedKey.class), Object::toString)));
+    sendNumbers(0, LongStream.range(0, KEY_COUNT));
+    writeBackup();
+
+    assertThatThrownBy(() -> restoreCluster(NEW_SHARD_COUNT, Duration.ZERO))
+        .hasMessageContainingAll("[count]", "text form");
   }
 
   private void backUpAfterDeploy(Supplier<Pipeline> definition) throws Exception {

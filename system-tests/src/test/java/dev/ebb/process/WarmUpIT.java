@@ -49,12 +49,14 @@ class WarmUpIT {
       producer.flush();
       sender.scheduleWithFixedDelay(() -> sendLines(producer), 0, 50, TimeUnit.MILLISECONDS);
       ebb.runEbb("scale", "3", ebb.getUrlOption());
-      await().atMost(EbbProcesses.TIMEOUT).until(() -> readLogs().contains("The warm-up ended"));
+      // An attempt whose checkpoint is deleted meanwhile ends without records, and is repeated.
+      await()
+          .atMost(EbbProcesses.TIMEOUT)
+          .untilAsserted(
+              () -> assertThat(readLogs()).containsPattern("The warm-up ended after [1-9]"));
     }
 
-    assertThat(readLogs())
-        .containsPattern("The warm-up ended after [1-9]")
-        .doesNotContain("[private");
+    assertThat(readLogs()).doesNotContain("[private");
     assertThat(ebb.readLines("counted", "test", _ -> true))
         .allMatch(line -> line.matches("\\d+ (\\d+) \\1 \\1"));
     await()

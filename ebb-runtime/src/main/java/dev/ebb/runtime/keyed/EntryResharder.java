@@ -5,7 +5,6 @@ import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
-import dev.ebb.api.compat.LegacyForm;
 import dev.ebb.cluster.metadata.Layout;
 import dev.ebb.runtime.keyed.compat.StateUpgrade;
 import java.util.HashMap;
@@ -52,7 +51,6 @@ public final class EntryResharder {
       Set.of("values", "value", "map", "list", "blob", "timers-value");
 
   private final TaskState state;
-  private final boolean mayHaveInexactKeys;
   private final KeyType<Object> keyType;
   private final KeyForm form;
   private final Codec<Object> wakeupCodec;
@@ -79,9 +77,6 @@ public final class EntryResharder {
     wakeupCodec = form.getWakeupCodec();
     this.shardCount = shardCount;
     this.output = output;
-    mayHaveInexactKeys =
-        state.getSchemas().hasLegacyKeys()
-            && LegacyForm.call(() -> KeyCodecs.mayUseFormat(keyType.codec()));
     tableNames = state.getTableNames();
     keyCodecsByTable =
         tableNames.stream()
@@ -112,13 +107,13 @@ public final class EntryResharder {
   }
 
   /**
-   * Returns false if release 0.1.0 has stored the entry {@code key} without a part that determines
-   * its shard, which the decoded key then shows by belonging to another than {@code oldShard}.
+   * Returns false if the entry {@code key} lacks a part of its text form, such as the order of a
+   * set. The decoded key then belongs to another shard than {@code oldShard}.
    */
   public boolean canMoveEntry(Bytes key, int oldShard, int oldShardCount) {
     var decoder = new Decoder(key);
     int table = (int) decoder.readVarLong();
-    if (!mayHaveInexactKeys || !KEYED_KINDS.contains(tableKinds.get(table))) {
+    if (!KEYED_KINDS.contains(tableKinds.get(table))) {
       return true;
     }
     Object decoded = keyCodecsByTable.get(table).decode(decoder);
