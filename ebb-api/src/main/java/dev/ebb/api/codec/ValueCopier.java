@@ -30,7 +30,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ValueCopier {
   private static final String PATH = "a default value";
-  private static final Codec<Object> SORT_CODEC = Codecs.ofFields(Object.class);
 
   /** Unlike the unmodifiable views of {@link Collections}, these have no backing collection. */
   private static final Set<Class<?>> IMMUTABLE_CONTAINER_CLASSES =
@@ -72,7 +71,11 @@ public final class ValueCopier {
   /** Only a custom codec knows which fields of its classes are caches or shared constants. */
   private final boolean copiesPlainClasses;
 
-  private ValueCopier(boolean copiesPlainClasses) {
+  /** It retains the pipeline's classes, so it must not be static. */
+  private final Codec<Object> sortCodec;
+
+  private ValueCopier(boolean copiesPlainClasses, Codec<Object> sortCodec) {
+    this.sortCodec = sortCodec;
     this.copiesPlainClasses = copiesPlainClasses;
   }
 
@@ -87,8 +90,9 @@ public final class ValueCopier {
             .getSchema()
             .streamParts()
             .noneMatch(part -> part instanceof Schema.Opaque || part instanceof Schema.Document);
+    Codec<Object> sortCodec = Codecs.ofFields(Object.class);
     Supplier<V> factory =
-        () -> (V) Objects.requireNonNull(new ValueCopier(isDerived).copyValue(value));
+        () -> (V) Objects.requireNonNull(new ValueCopier(isDerived, sortCodec).copyValue(value));
     try {
       var _ = factory.get();
       return factory;
@@ -226,12 +230,12 @@ public final class ValueCopier {
     return kind;
   }
 
-  private static Collection<?> orderElements(Collection<?> elements, ContainerKind kind) {
+  private Collection<?> orderElements(Collection<?> elements, ContainerKind kind) {
     return kind.isUnordered()
         ? ElementOrder.<Object>sortItems(
                 elements,
                 element -> element,
-                element -> SORT_CODEC.toByteArray(Optional.ofNullable(element)))
+                element -> sortCodec.toByteArray(Optional.ofNullable(element)))
             .stream()
             .map(ElementOrder.Sorted::item)
             .toList()
