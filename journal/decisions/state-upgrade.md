@@ -35,6 +35,11 @@ misses descriptors that a call creates, and can attribute another stage's descri
 replace data by defaults. A removed state has no codec at all. Values therefore convert on read, by their tag, as after any deploy. A pipeline with string
 keys and JSON values, the common case, has no stall. The price is that later deploys in that cluster must keep the JSON readable.
 
+Comparing the JSON outlines of consecutive versions seemed to ensure that, and did not. An independent test made a field private, or dropped an alias one deploy
+after a rename, and read 7 as 0: to the outlines, a field was removed, which is allowed. A deploy now also writes samples with the last legacy version's classes,
+and checks that the next version reads what the current one does. The same test lost all keys with a set in a `Collection` field, which JSON reads as a list.
+The generated keys had only lists there, so such a field now blocks the automatic deploy by its type.
+
 Keys are found by their bytes, so they cannot convert on read.
 
 | Option for keys | Result |

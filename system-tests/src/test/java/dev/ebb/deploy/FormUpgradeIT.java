@@ -63,6 +63,8 @@ class FormUpgradeIT {
       delimiter = '|',
       value = {
         "private int hidden; | cannot be restored",
+        "public java.util.Collection<String> tags; | cannot be restored",
+        "public Iterable<String> tags; | cannot be restored",
         "@JsonFormat(pattern = \"yyyy-MM-dd HH\") public java.time.LocalDateTime time; | cannot be"
             + " restored",
         "@JsonIgnore Runnable action; | action",
@@ -98,6 +100,30 @@ class FormUpgradeIT {
             listSeverities(
                 legacy, createSource("private transient int hash;", "int sum", JSON_CODEC)))
         .isEmpty();
+  }
+
+  @Test
+  void acceptsDeployThatDeclaresCollectionAsSet() throws IOException {
+    Deployment legacy = deployLegacyVersion("public java.util.Collection<String> tags;");
+
+    assertThat(
+            listSeverities(
+                legacy, createSource("public java.util.Set<String> tags;", "int sum", JSON_CODEC)))
+        .isEmpty();
+  }
+
+  @Test
+  void reportsFieldThatJacksonNoLongerReads() throws IOException {
+    Deployment upgraded = draftProposal("").successor();
+    PipelineSource aliased = createSource("", "@JsonAlias(\"sum\") int total", JSON_CODEC);
+    Deployment renamed =
+        aliased.draftNextVersion(upgraded, store::getContent).storeContents(store.objects());
+
+    assertThat(listSeverities(upgraded, createSource("", "@JsonIgnore int sum", JSON_CODEC)))
+        .containsOnly(Change.Severity.LOSSY);
+    assertThat(listSeverities(upgraded, aliased)).isEmpty();
+    assertThat(listSeverities(renamed, createSource("", "int total", JSON_CODEC)))
+        .containsOnly(Change.Severity.LOSSY);
   }
 
   @Test

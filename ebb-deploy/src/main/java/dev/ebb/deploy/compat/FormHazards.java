@@ -2,7 +2,8 @@ package dev.ebb.deploy.compat;
 
 import dev.ebb.api.Stage;
 import dev.ebb.api.codec.Codec;
-import dev.ebb.api.codec.Decoder;
+import dev.ebb.api.codec.Schema;
+import dev.ebb.api.compat.DocumentOutline;
 import dev.ebb.api.compat.LegacyForm;
 import dev.ebb.api.state.BlobState;
 import dev.ebb.api.state.MapState;
@@ -11,9 +12,7 @@ import dev.ebb.runtime.graph.ProbeTimeout;
 import dev.ebb.runtime.graph.StageGraph;
 import dev.ebb.runtime.graph.StageStates;
 import dev.ebb.runtime.keyed.KeyCodecs;
-import dev.ebb.runtime.operator.UserCode;
 import dev.ebb.runtime.schema.Change;
-import dev.ebb.runtime.schema.SampleEncoder;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -21,7 +20,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Finds the code whose meaning changes with the end of the {@link LegacyForm}. */
 final class FormHazards {
@@ -59,7 +58,8 @@ final class FormHazards {
                         + subject
                         + " cannot be restored from the JSON in which earlier"
                         + " releases stored it, so it may not find its state; make the fields that"
-                        + " JSON omits transient, and truncate a time as its pattern does"));
+                        + " JSON omits transient, truncate a time as its pattern does,"
+                        + " and declare a Collection as a Set or a List"));
           }
         });
     ByteArrayCalls.findCaller(ClassScanner.readClasses(jar))
@@ -80,17 +80,31 @@ final class FormHazards {
       return false;
     }
     Codec<K> codec = KeyCodecs.toCanonical(declared);
-    return IntStream.range(0, SAMPLE_COUNT)
-        .mapToObj(index -> SampleEncoder.encodeSample(codec.getSchema(), index))
-        .flatMap(Optional::stream)
-        .flatMap(sample -> UserCode.tryCall(() -> codec.decode(new Decoder(sample))).stream())
+    return hasUntypedCollection(codec)
+        || LegacySamples.generateValues(codec, SAMPLE_COUNT)
+            .anyMatch(
+                key -> {
+                  Supplier<K> restored = () -> LegacyForm.call(() -> copyKey(declared, key));
+                  return !Objects.equals(
+                      KeyCodecs.tryEncodeKey(codec, () -> key),
+                      KeyCodecs.tryEncodeKey(codec, restored));
+                });
+  }
+
+  /** JSON does not show whether such a field has held a list or a set. */
+  private static boolean hasUntypedCollection(Codec<?> codec) {
+    return Stream.concat(
+            codec.getSchema().streamParts(), LegacyForm.call(codec::getSchema).streamParts())
         .anyMatch(
-            key -> {
-              Supplier<K> restored = () -> LegacyForm.call(() -> copyKey(declared, key));
-              return !Objects.equals(
-                  KeyCodecs.tryEncodeKey(codec, () -> key),
-                  KeyCodecs.tryEncodeKey(codec, restored));
-            });
+            part ->
+                switch (part) {
+                  case Schema.ObjectOf(String containerName, _) ->
+                      containerName.equals("Collection");
+                  case Schema.Document(DocumentOutline outline) ->
+                      outline.getParts().stream()
+                          .anyMatch(field -> field.type().endsWith("Iterable"));
+                  default -> false;
+                });
   }
 
   private static <K> K copyKey(Codec<K> codec, K key) {

@@ -25,6 +25,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * Compares what the formats of two versions know about their keys and values beyond the {@link
@@ -38,6 +39,10 @@ public final class FormatComparison {
    */
   public record Result(List<Change> changes, List<Succession> successions) {
     public static final Result EMPTY = new Result(List.of(), List.of());
+
+    public Result addChanges(List<Change> added) {
+      return new Result(Stream.concat(changes.stream(), added.stream()).toList(), successions);
+    }
   }
 
   /**
