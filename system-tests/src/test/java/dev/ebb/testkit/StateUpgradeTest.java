@@ -38,6 +38,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The first deploy after an upgrade of the engine. Each record is a key, a command and an argument.
@@ -60,6 +61,13 @@ class StateUpgradeTest {
     }
   }
 
+  record Wrapper(Tags tags) {
+    @Override
+    public String toString() {
+      return tags.format();
+    }
+  }
+
   record Note(String text) {}
 
   record Untyped(Object id) {}
@@ -67,6 +75,7 @@ class StateUpgradeTest {
   enum KeyKind {
     JSON,
     CUSTOM_AROUND_JSON,
+    RECORD_AROUND_JSON,
     STRING
   }
 
@@ -229,9 +238,13 @@ class StateUpgradeTest {
         .containsExactly("c 1 0 [] {} -1", "ab 1 0 [] {} -1", "ab timer 10");
   }
 
-  @Test
-  void readsCombineBufferAndDeadLetterOfCustomCodecAroundJson() {
-    Codec<Note> codec = wrapCodec(CommandExecutor.NOTE, _ -> {});
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void readsCombineBufferAndDeadLetterOfCodecAroundJson(boolean hasSchema) {
+    Codec<Note> codec =
+        hasSchema
+            ? Codecs.ofRecord(Note.class, Map.of(String.class, Json.createFormat(String.class)))
+            : wrapCodec(CommandExecutor.NOTE, _ -> {});
     Consumer<Pipeline> definition =
         pipeline ->
             pipeline
@@ -353,6 +366,11 @@ class StateUpgradeTest {
       case JSON -> definePipeline(Tags::parse, KeyType.of(TAGS, Tags::format));
       case CUSTOM_AROUND_JSON ->
           definePipeline(Tags::parse, KeyType.of(wrapCodec(TAGS, _ -> {}), Tags::format));
+      case RECORD_AROUND_JSON ->
+          definePipeline(
+              letters -> new Wrapper(Tags.parse(letters)),
+              KeyType.of(
+                  Codecs.ofRecord(Wrapper.class, Map.of(Tags.class, TAGS)), Wrapper::toString));
       case STRING -> definePipeline(letters -> Tags.parse(letters).format(), KeyType.STRING);
     };
   }

@@ -2,6 +2,7 @@ package dev.ebb.api.codec;
 
 import static java.lang.invoke.MethodType.methodType;
 
+import dev.ebb.api.compat.LegacyForm;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -83,7 +84,7 @@ record CodecHandles(
     return new CodecHandles(
         writer,
         reader,
-        new Lazy<>(() -> createRecordSchema(type, components)),
+        LegacyForm.cachePerForm(() -> createRecordSchema(type, components)),
         schema -> {
           var rowComponents = new ArrayList<CodecHandles>();
           for (Schema field : schema.listChildren()) {

@@ -1,5 +1,6 @@
 package dev.ebb.api.compat;
 
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,12 @@ public final class LegacyForm {
   /** Returns the result of {@code step}, during which {@link #isActive} is true. */
   public static <T extends @Nullable Object> T call(Supplier<T> step) {
     return isActive() ? step.get() : ACTIVE_BINDING.call(step::get);
+  }
+
+  /** Returns a supplier that calls {@code factory} once for each form. */
+  public static <T> Supplier<T> cachePerForm(Supplier<T> factory) {
+    var valuesByForm = new ConcurrentHashMap<Boolean, T>();
+    return () -> valuesByForm.computeIfAbsent(isActive(), _ -> factory.get());
   }
 
   public static void run(Runnable step) {
