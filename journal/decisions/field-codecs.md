@@ -62,6 +62,7 @@ row, a cluster of `fe88af28` costs about 5% more than the release, with or witho
 - **That a field could be known by its Java name too.** A change of only the JSON name then kept its values, but passed a deploy that is documented as refused. The JSON name stays the identity.
 - `GeneratedClassesTest` found two bugs in its first runs. A reference to a plain class's schema skipped the object's header, and an `EnumSet` in an
   `Object` field had other bytes after a round trip. It also showed that `TestDriver` reported losses for arrays within containers.
+  Seed 2 found a third: a queue has an identity hash code, so a decoded `HashSet` of queues had another order in each JVM.
 
 ## Costs
 

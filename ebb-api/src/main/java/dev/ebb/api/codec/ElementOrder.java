@@ -110,7 +110,9 @@ final class ElementOrder {
     return switch (value) {
       case null -> true;
       case String _ -> true;
-      case Collection<?> elements -> elements.stream().allMatch(partCheck);
+      case Collection<?> elements ->
+          (elements instanceof List || elements instanceof Set)
+              && elements.stream().allMatch(partCheck);
       case Map<?, ?> map -> partCheck.test(map.keySet()) && partCheck.test(map.values());
       case Optional<?> optional -> optional.stream().allMatch(partCheck);
       default ->

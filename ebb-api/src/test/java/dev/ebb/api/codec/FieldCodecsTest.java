@@ -34,6 +34,7 @@ import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -321,6 +322,15 @@ class FieldCodecsTest {
 
     assertThat(copy.elements).containsExactly(Color.RED, Color.GREEN, Color.BLUE);
     assertThat(copy.entries.keySet()).containsExactly(Color.RED, Color.BLUE);
+  }
+
+  @Test
+  void sortsSetOfQueuesSinceTheyHaveIdentityHashCodes() {
+    var queues = new HashSet<Object>();
+    IntStream.range(0, 8).forEach(index -> queues.add(new ArrayDeque<>(List.of(index))));
+
+    assertThat(copyValue(CONTAINERS, new Containers(queues, Map.of())).elements)
+        .hasToString("[[0], [1], [2], [3], [4], [5], [6], [7]]");
   }
 
   @Test
