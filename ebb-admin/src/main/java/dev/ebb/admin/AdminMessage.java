@@ -25,6 +25,8 @@ public sealed interface AdminMessage {
 
   record Submit(OperatorRequest request) implements AdminMessage {}
 
+  record Recover(boolean acceptsLoss) implements AdminMessage {}
+
   record ListCoordinators() implements AdminMessage {}
 
   record ChangeCoordinator(NodeId node, boolean isRemoved) implements AdminMessage {}

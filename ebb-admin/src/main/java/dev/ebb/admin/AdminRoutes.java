@@ -65,6 +65,7 @@ final class AdminRoutes {
             List.of(Right.MONITOR, Right.ADMINISTER),
             _ -> relay(new AdminMessage.ListCoordinators())),
         createPostRoute("/coordinators", RequestParser::parseCoordinatorChange),
+        createPostRoute("/recover", RequestParser::parseRecover),
         createOperatorRoute("/drain", RequestParser::parseDrain),
         createOperatorRoute("/resume", RequestParser::parseResume),
         createOperatorRoute("/skip", RequestParser::parseSkip),

@@ -47,6 +47,8 @@ public final class AdminService {
               coordinator
                   .changeCoordinator(node, isRemoved)
                   .thenCompose(_ -> coordinator.listCoordinators()));
+      case AdminMessage.Recover(boolean acceptsLoss) ->
+          sendResult(connection, coordinator.recoverMetadata(acceptsLoss));
       case Reply _, AdminMessage.Waiting _ -> connection.close();
     }
   }

@@ -41,6 +41,13 @@ final class RequestParser {
     return new AdminMessage.ChangeCoordinator(new NodeId(node.intValue()), isRemoved);
   }
 
+  static AdminMessage parseRecover(JsonNode body) {
+    if (!body.path("accept_loss").isBoolean()) {
+      throw new IllegalArgumentException("the body must have a boolean in \"accept_loss\"");
+    }
+    return new AdminMessage.Recover(body.path("accept_loss").booleanValue());
+  }
+
   static OperatorRequest parseResume(JsonNode body) {
     String task = getString(body, "task");
     String accepted = body.has("accept") ? getString(body, "accept") : "none";

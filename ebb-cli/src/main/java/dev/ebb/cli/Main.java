@@ -6,6 +6,7 @@ import dev.ebb.cli.admin.DeployCommand;
 import dev.ebb.cli.admin.DrainCommand;
 import dev.ebb.cli.admin.HistoryCommand;
 import dev.ebb.cli.admin.PlanCommand;
+import dev.ebb.cli.admin.RecoverCommand;
 import dev.ebb.cli.admin.ResumeCommand;
 import dev.ebb.cli.admin.ScaleCommand;
 import dev.ebb.cli.admin.SkipCommand;
@@ -67,6 +68,7 @@ public final class Main {
           CoordinatorsCommand.class,
           BackupCommand.class,
           RestoreCommand.class,
+          RecoverCommand.class,
           CompletionCommand.class,
           ResumeCommand.class,
           SkipCommand.class,

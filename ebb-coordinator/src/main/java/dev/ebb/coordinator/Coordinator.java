@@ -11,6 +11,7 @@ import dev.ebb.coordinator.consensus.Consensus;
 import dev.ebb.coordinator.consensus.Consensus.Leadership;
 import dev.ebb.coordinator.failure.LeadershipHandover;
 import dev.ebb.coordinator.history.HistoryVerifier;
+import dev.ebb.coordinator.history.RecoveryReport;
 import dev.ebb.coordinator.state.ClusterState;
 import dev.ebb.coordinator.timeline.History;
 import dev.ebb.planner.CapacityEstimate;
@@ -168,6 +169,20 @@ public final class Coordinator implements AutoCloseable {
             loop);
   }
 
+  /**
+   * Starts or continues the recovery of lost metadata, and returns its progress. The future fails
+   * like that of {@link #submit}.
+   */
+  public CompletableFuture<RecoveryReport> recoverMetadata(boolean acceptsLoss) {
+    return CompletableFuture.supplyAsync(
+        () ->
+            leader == null && verifier != null
+                ? new RecoveryReport(
+                    RecoveryReport.State.RUNNING, 0, List.of(verifier.installSnapshot()), List.of())
+                : requireLeader().getMetadataRecovery().handleRequest(acceptsLoss),
+        loop);
+  }
+
   /** Hands the leadership to another active coordinator, if this one leads and there is one. */
   public CompletableFuture<Void> handOverLeadership() {
     return CompletableFuture.completedFuture(null)
@@ -195,6 +210,12 @@ public final class Coordinator implements AutoCloseable {
     requireLeader();
     return new CoordinatorChanges(
         consensus, state.getMembership(), Objects.requireNonNull(leadership.leader()));
+  }
+
+  private static boolean isNewCheckpoint(Command command) {
+    return command instanceof Command.CommitCheckpoints(var commits)
+        && commits.stream()
+            .anyMatch(commit -> !Objects.equals(commit.checkpoint(), commit.parent()));
   }
 
   private Leader requireLeader() {
@@ -240,7 +261,9 @@ public final class Coordinator implements AutoCloseable {
     if (!verifier.mayServe()) {
       stopServing();
     } else if (leader == null) {
-      leader = new Leader(environment, state, proposer, usage, config, handover, previousLeader);
+      leader =
+          new Leader(
+              environment, state, proposer, verifier, usage, config, handover, previousLeader);
       leader
           .getMonitor()
           .recordElection(Objects.requireNonNull(leadership.leader()), previousLeader);
@@ -281,6 +304,11 @@ public final class Coordinator implements AutoCloseable {
       List<Command> commands = Proposer.ENTRY_CODEC.fromByteArray(entry);
       var outcomes = new ArrayList<Outcome>();
       commands.forEach(command -> outcomes.add(state.apply(command)));
+      ClusterState installed = state.getRecovery().getInstalledState();
+      if (installed != null) {
+        state = installed;
+        onLeadershipChanged(leadership);
+      }
       ClusterState.Changes changes = state.drainChanges();
       usage.update(state, leader != null);
       if (leader != null) {
@@ -288,6 +316,15 @@ public final class Coordinator implements AutoCloseable {
       }
       if (verifier != null && (leader == null || !changes.isEmpty())) {
         verifier.updateStore();
+      }
+      if (verifier != null
+          && verifier.isUploadOverdue()
+          && commands.stream().anyMatch(Coordinator::isNewCheckpoint)) {
+        // The workers reach the object store, so another coordinator probably does too.
+        loop.whenComplete(
+            handOverLeadership(),
+            _ -> {},
+            failure -> LOG.warn("Cannot hand over the leadership: {}", failure.toString()));
       }
       updateRole();
       return Proposer.RESULT_CODEC.toByteArray(outcomes);

@@ -14,6 +14,8 @@ import dev.ebb.cluster.metadata.Member;
 import dev.ebb.cluster.metadata.NodeDescriptor;
 import dev.ebb.cluster.metadata.Ownership;
 import dev.ebb.coordinator.failure.LeadershipHandover;
+import dev.ebb.coordinator.history.HistoryVerifier;
+import dev.ebb.coordinator.history.MetadataRecovery;
 import dev.ebb.coordinator.latency.SlowLinkDetector;
 import dev.ebb.coordinator.state.ClusterState;
 import dev.ebb.coordinator.state.Membership;
@@ -58,6 +60,8 @@ final class Leader implements AutoCloseable {
   private final Sessions sessions;
   private final LogMaintenance logMaintenance;
   private final Recovery recovery;
+  private final HistoryVerifier verifier;
+  private final MetadataRecovery metadataRecovery;
   private final MigrationScheduler migrations;
   private final Provisioning provisioning;
   private final Scaler scaler;
@@ -76,6 +80,7 @@ final class Leader implements AutoCloseable {
       CoordinatorEnvironment environment,
       ClusterState state,
       Proposer proposer,
+      HistoryVerifier verifier,
       UsageMeter usage,
       CoordinatorConfig config,
       LeadershipHandover handover,
@@ -83,6 +88,7 @@ final class Leader implements AutoCloseable {
     this.loop = environment.loop();
     this.state = state;
     this.proposer = proposer;
+    this.verifier = verifier;
     this.usage = usage;
     this.config = config;
     Network network = environment.network();
@@ -98,12 +104,21 @@ final class Leader implements AutoCloseable {
             loop,
             state,
             proposer,
+            verifier::getUploadedVersion,
             detector,
             this::recordReport,
             this::recordAbort,
             this::getFlushInterval);
-    logMaintenance = new LogMaintenance(loop, network, proposer, state::listLogs);
-    recovery = new Recovery(loop, state, proposer, sessions, detector, reports);
+    logMaintenance =
+        new LogMaintenance(
+            loop,
+            network,
+            proposer,
+            () -> state.getRecovery().isListingSegments() ? List.of() : state.listLogs());
+    metadataRecovery = new MetadataRecovery(loop, network, state, proposer);
+    recovery =
+        new Recovery(
+            loop, state, proposer, sessions, detector, reports, verifier::isInUploadedSnapshot);
     detector.setFailureListener(this::prepareFailover);
     migrations = new MigrationScheduler(loop, state, reports, sessions::send);
     provisioning =
@@ -145,6 +160,10 @@ final class Leader implements AutoCloseable {
     return planner.callPlanner(current -> current.estimateCapacity(rate));
   }
 
+  MetadataRecovery getMetadataRecovery() {
+    return metadataRecovery;
+  }
+
   OperatorService getOperatorService() {
     return operatorService;
   }
@@ -173,6 +192,7 @@ final class Leader implements AutoCloseable {
   StatusBuilder.LeaderView createView() {
     var waits = new ArrayList<String>();
     recovery.findStartupWait(createPolicy().minWorkers()).ifPresent(waits::add);
+    waits.addAll(metadataRecovery.describeWaits());
     waits.addAll(detector.describeWaits());
     monitor.describeWait().ifPresent(waits::add);
     waits.addAll(tableLoads.describeWaits());
@@ -196,6 +216,7 @@ final class Leader implements AutoCloseable {
     sessions.close();
     detector.close();
     logMaintenance.close();
+    metadataRecovery.close();
     provisioning.close();
     operatorService.close();
   }
@@ -247,7 +268,9 @@ final class Leader implements AutoCloseable {
       }
     }
     Member.Status status = state.getMembership().getStatus(worker);
-    if (status == Member.Status.ACTIVE || status == Member.Status.DRAINING) {
+    // A worker becomes the target of migrations with its first report.
+    if ((status == Member.Status.ACTIVE || status == Member.Status.DRAINING)
+        && verifier.isInUploadedSnapshot(worker.node())) {
       try {
         planner.addReport(worker.node(), report);
         reports.add(worker, report);
@@ -280,6 +303,7 @@ final class Leader implements AutoCloseable {
   }
 
   private void runMaintenance() {
+    metadataRecovery.reconcile();
     logMaintenance.reconcile();
     assignTasks();
     scaler.releaseWorkers();

@@ -13,6 +13,7 @@ import dev.ebb.coordinator.FailoverSpread.Candidate;
 import dev.ebb.coordinator.state.ClusterState;
 import dev.ebb.coordinator.state.Membership;
 import dev.ebb.coordinator.state.OwnershipTable;
+import dev.ebb.coordinator.state.RecoveryState;
 import dev.ebb.planner.Plan;
 import java.time.Duration;
 import java.util.Comparator;
@@ -25,6 +26,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,10 +40,12 @@ final class Recovery {
   private final EventLoop loop;
   private final Membership membership;
   private final OwnershipTable ownerships;
+  private final RecoveryState recoveryState;
   private final Proposer proposer;
   private final Sessions sessions;
   private final FailureDetector detector;
   private final Reports reports;
+  private final Predicate<NodeId> mayGetTasks;
   private final List<Incarnation> workersAtElection;
   private final Set<TaskId> tasksBeingAssigned = new HashSet<>();
   private final Map<Route, Incarnation> preparedSuccessors = new HashMap<>();
@@ -55,10 +59,13 @@ final class Recovery {
       Proposer proposer,
       Sessions sessions,
       FailureDetector detector,
-      Reports reports) {
+      Reports reports,
+      Predicate<NodeId> mayGetTasks) {
+    this.mayGetTasks = mayGetTasks;
     this.loop = loop;
     this.membership = state.getMembership();
     this.ownerships = state.getOwnerships();
+    this.recoveryState = state.getRecovery();
     this.proposer = proposer;
     this.sessions = sessions;
     this.detector = detector;
@@ -156,6 +163,7 @@ final class Recovery {
   private boolean canRecoverTasks(Incarnation worker) {
     return membership.getStatus(worker) == Member.Status.ACTIVE
         && sessions.isConnected(worker)
+        && mayGetTasks.test(worker.node())
         && !detector.isAwaitingProbe(worker);
   }
 
@@ -166,7 +174,7 @@ final class Recovery {
   private void assignTask(Ownership record, Plan plan, FailoverSpread spread) {
     TaskId task = record.task();
     Incarnation owner = chooseOwner(record, plan.placement().get(task), spread);
-    if (owner != null) {
+    if (owner != null && mayGetTasks.test(owner.node())) {
       tasksBeingAssigned.add(task);
       proposer.propose(
           new Command.AssignTask(task, record.epoch(), owner),
@@ -198,6 +206,9 @@ final class Recovery {
    * cluster would get all of them.
    */
   Optional<String> findStartupWait(int minWorkers) {
+    if (recoveryState.isPending()) {
+      return Optional.of("the metadata is being recovered");
+    }
     if (isClusterRunning) {
       return Optional.empty();
     }

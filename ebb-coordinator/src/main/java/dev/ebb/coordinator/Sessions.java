@@ -38,6 +38,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -68,6 +69,7 @@ final class Sessions implements Receiver<ControlMessage>, AutoCloseable {
   private final BiConsumer<Incarnation, Report> onReport;
   private final Supplier<Duration> flushInterval;
   private final Consumer<ControlMessage.MigrationAborted> onAbort;
+  private final LongSupplier uploadedVersion;
   private final Cancellable timer;
   private final Map<Connection<ControlMessage>, Session> sessions = new LinkedHashMap<>();
 
@@ -85,6 +87,7 @@ final class Sessions implements Receiver<ControlMessage>, AutoCloseable {
     final Connection<ControlMessage> connection;
     final @Nullable Incarnation incarnation;
     final List<Response> responses = new ArrayList<>();
+    final Map<TaskId, Ownership> changedRecords = new TreeMap<>();
     boolean isIdle;
 
     Session(Connection<ControlMessage> connection, @Nullable Incarnation incarnation) {
@@ -97,6 +100,7 @@ final class Sessions implements Receiver<ControlMessage>, AutoCloseable {
       EventLoop loop,
       ClusterState state,
       Proposer proposer,
+      LongSupplier uploadedVersion,
       FailureDetector detector,
       BiConsumer<Incarnation, Report> onReport,
       Consumer<ControlMessage.MigrationAborted> onAbort,
@@ -104,6 +108,7 @@ final class Sessions implements Receiver<ControlMessage>, AutoCloseable {
     this.loop = loop;
     this.state = state;
     this.proposer = proposer;
+    this.uploadedVersion = uploadedVersion;
     this.detector = detector;
     this.onReport = onReport;
     this.onAbort = onAbort;
@@ -141,6 +146,11 @@ final class Sessions implements Receiver<ControlMessage>, AutoCloseable {
     detector.getClientReachability().recordRoutes(changes.routes());
     changes.members().forEach(member -> changedMembers.put(member.getNodeId(), member));
     changes.routes().forEach(route -> changedRoutes.put(route.task(), route));
+    for (Ownership record : changes.records()) {
+      sessionsByNode
+          .getOrDefault(record.owner(), List.of())
+          .forEach(session -> session.changedRecords.put(record.task(), record));
+    }
     scheduleFlush();
   }
 
@@ -189,6 +199,9 @@ final class Sessions implements Receiver<ControlMessage>, AutoCloseable {
       sessionsByNode.computeIfAbsent(session.incarnation, _ -> new ArrayList<>()).add(session);
       detector.recordSubscription(session.incarnation);
     }
+    state.getOwnerships().getRecords().stream()
+        .filter(record -> session.incarnation != null && session.incarnation.equals(record.owner()))
+        .forEach(record -> session.changedRecords.put(record.task(), record));
     List<Member> members = List.copyOf(state.getMembership().getMembers());
     session.connection.send(
         new View(
@@ -198,7 +211,7 @@ final class Sessions implements Receiver<ControlMessage>, AutoCloseable {
             session.incarnation == null
                 ? List.of()
                 : detector.getQuarantine().listCutOffPeers(session.incarnation.node()),
-            createUpdate(members, state.getOwnerships().listRoutes(), List.of())));
+            createUpdate(session, members, state.getOwnerships().listRoutes(), List.of())));
     if (loadingTables != null) {
       session.connection.send(loadingTables);
     }
@@ -315,7 +328,8 @@ final class Sessions implements Receiver<ControlMessage>, AutoCloseable {
       pauseBroadcasts();
     }
     for (Session session : sessionsToAnswer) {
-      session.connection.send(createUpdate(members, routes, List.copyOf(session.responses)));
+      session.connection.send(
+          createUpdate(session, members, routes, List.copyOf(session.responses)));
       session.responses.clear();
       if (session.connection.getQueuedBytes() > MAX_QUEUED_BYTES) {
         closeSession(session);
@@ -340,12 +354,17 @@ final class Sessions implements Receiver<ControlMessage>, AutoCloseable {
     }
   }
 
-  private Update createUpdate(List<Member> members, List<Route> routes, List<Response> responses) {
+  private Update createUpdate(
+      Session session, List<Member> members, List<Route> routes, List<Response> responses) {
     long monotonicMs = getMonotonicMs();
+    List<Ownership> ownRecords = List.copyOf(session.changedRecords.values());
+    session.changedRecords.clear();
     return new Update(
         state.getPosition(),
+        uploadedVersion.getAsLong(),
         members,
         routes,
+        ownRecords,
         flushInterval.get().toNanos(),
         monotonicMs,
         clocks.findBounds(monotonicMs),

@@ -128,6 +128,9 @@ final class FakeNode implements ControlPlane.Listener {
   @Override
   public void onFenced() {
     isFenced = true;
+    if (writer != null) {
+      writer.close();
+    }
   }
 
   private void abortMigration(TaskId task, int epoch) {

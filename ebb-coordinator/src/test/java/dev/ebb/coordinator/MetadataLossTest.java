@@ -1,13 +1,14 @@
 package dev.ebb.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.ebb.coordinator.history.MetadataStore;
 import dev.ebb.simulation.SimulatedObjectStore;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The coordinators return with a Raft log that lacks committed entries. */
 class MetadataLossTest {
@@ -55,11 +56,14 @@ class MetadataLossTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The object store has only a position in the metadata's history, and no copy of it",
-      withExceptions = AssertionError.class)
   void resumesAfterTheCoordinatorsHaveLostTheirDisks() {
     restartCoordinators(0);
+    assertNotServing("ebb recover");
+
+    cluster.simulation.await(cluster.getCoordinator(0).recoverMetadata(/* acceptsLoss= */ false));
+    cluster.runForMillis(4000);
+    // Unlike a real node, a fake one does not join again by itself.
+    cluster.listRunningWorkers().forEach(cluster::restartNode);
 
     cluster.waitForStatus(90, status -> status.isLeader() && status.isReady());
   }
@@ -94,13 +98,24 @@ class MetadataLossTest {
   }
 
   @Test
-  void keepsOnePositionInTheObjectStore() throws IOException {
+  void overwritesOneSnapshotInTheObjectStore() throws IOException {
     store.setLosingResponses(true);
     cluster.runForMillis(5000);
     store.setLosingResponses(false);
     cluster.electLeader(1);
     cluster.runForMillis(5000);
-    assertThat(store.listObjects("metadata-positions/")).hasSize(1);
+    cluster.scale(2);
+    cluster.runForMillis(2000);
+    assertThat(store.listObjects("")).filteredOn(name -> name.startsWith("metadata")).hasSize(1);
+    assertThat(MetadataStore.decodeState(store.get(MetadataStore.NAME)).getFixedWorkerCount())
+        .isEqualTo(2);
+  }
+
+  @Test
+  void refusesToRecoverIntactMetadata() {
+    assertThatThrownBy(
+            () -> cluster.simulation.await(cluster.getCoordinator(0).recoverMetadata(true)))
+        .hasStackTraceContaining("have lost no metadata");
   }
 
   @Test

@@ -34,6 +34,10 @@ public final class LogDirectory {
     logs.putIfAbsent(writer, new LogMetadata(writer, 0, 0, LogRange.OPEN, 0, List.of()));
   }
 
+  public void replaceLog(LogMetadata log) {
+    logs.put(log.writer(), log);
+  }
+
   public Optional<LogMetadata> getLog(Incarnation writer) {
     return Optional.ofNullable(logs.get(writer));
   }

@@ -60,4 +60,12 @@ public sealed interface RecoveryMessage {
 
   /** Precedes a slow response periodically, so that a busy replica is not taken for a dead one. */
   record Pending() implements RecoveryMessage {}
+
+  record ListSegments() implements RecoveryMessage {}
+
+  /** All files of {@code replica}. */
+  record SegmentList(Incarnation replica, List<File> files) implements RecoveryMessage {
+    /** {@code isCopy} if a {@link Copy} created it. */
+    public record File(SegmentId segment, Segment.Extent extent, boolean isCopy) {}
+  }
 }

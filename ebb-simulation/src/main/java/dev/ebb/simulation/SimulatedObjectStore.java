@@ -23,6 +23,7 @@ public final class SimulatedObjectStore implements ObjectStore {
   private final Map<String, byte[]> objects = new TreeMap<>();
   private final Map<String, Long> uploadEndNanos = new TreeMap<>();
   private boolean isAvailable = true;
+  private boolean isFailingConditionalWrites;
   private final List<String> writtenNames = new ArrayList<>();
   private int stalledReadCount;
   private boolean losesResponses;
@@ -48,6 +49,11 @@ public final class SimulatedObjectStore implements ObjectStore {
   /** While {@code newValue} is true, every change takes effect and then throws. */
   public void setLosingResponses(boolean newValue) {
     losesResponses = newValue;
+  }
+
+  /** Fails {@link #putIfMatch}, and so the uploads of the metadata, while checkpoints go on. */
+  public void setFailingConditionalWrites(boolean isFailing) {
+    isFailingConditionalWrites = isFailing;
   }
 
   /** The next {@code count} calls of {@link #startRead} never complete. */
@@ -89,6 +95,9 @@ public final class SimulatedObjectStore implements ObjectStore {
   @Override
   public Optional<String> putIfMatch(String name, byte[] content, @Nullable String expectedEtag)
       throws IOException {
+    if (isFailingConditionalWrites) {
+      throw new IOException("the conditional write of " + name + " has failed");
+    }
     if (!findTagged(name).map(TaggedContent::etag).equals(Optional.ofNullable(expectedEtag))) {
       return Optional.empty();
     }

@@ -245,7 +245,7 @@ public final class Worker implements AutoCloseable {
         control,
         background,
         stateEngine,
-        new CheckpointStore(loop, objectStore));
+        new CheckpointStore(loop, objectStore, control));
   }
 
   private boolean isIsolated() {

@@ -6,6 +6,7 @@ import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.log.AppendMessage;
 import dev.ebb.log.Entry;
+import dev.ebb.log.LogPart;
 import dev.ebb.simulated.cluster.ClusterConfig;
 import dev.ebb.simulated.cluster.SimulatedNode;
 import dev.ebb.simulated.workload.ReducingWorkload;
@@ -50,7 +51,11 @@ class ChangelogTest {
             transmission -> {
               if (transmission.message() instanceof AppendMessage.Append append) {
                 LogParts.decodeRecords(
-                        task, append.entry().parts().stream().map(Entry.Part::payload).toList())
+                        task,
+                        append.entry().parts().stream()
+                            .filter(part -> LogPart.matchesTag(part.tag(), LogParts.getTag(task)))
+                            .map(Entry.Part::payload)
+                            .toList())
                     .forEach(record -> blocks.addAll(record.blocks()));
               }
             });

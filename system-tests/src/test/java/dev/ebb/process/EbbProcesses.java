@@ -24,8 +24,11 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringDeserializer;
+import org.apache.kafka.common.serialization.StringSerializer;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -174,6 +177,18 @@ public final class EbbProcesses {
     String output = Files.readString(outputFile);
     assertThat(processes.getLast().exitValue()).as(output).isEqualTo(expectedExitCode);
     return output;
+  }
+
+  /** Sends one line with {@code word} for each key, and waits for the acknowledgements. */
+  void sendKeyedLines(int keyCount, String word) throws Exception {
+    Map<String, Object> settings = Map.of("bootstrap.servers", getBootstrapAddress());
+    try (var producer =
+        new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
+      for (int index = 0; index < keyCount; index++) {
+        String key = "key-" + index;
+        producer.send(new ProducerRecord<>("lines", key, key + " " + word)).get();
+      }
+    }
   }
 
   /** Reads from the offsets of {@code group} to the present ends of the partitions, and commits. */

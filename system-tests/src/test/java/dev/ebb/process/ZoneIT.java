@@ -8,11 +8,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
-import org.apache.kafka.clients.producer.KafkaProducer;
-import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -38,14 +34,14 @@ class ZoneIT {
       boolean isPreemption, @TempDir Path directory) throws Exception {
     ebb = new EbbProcesses(directory);
     startNodes(isPreemption);
-    sendLines("first");
+    ebb.sendKeyedLines(KEY_COUNT, "first");
 
     for (JsonNode node : ebb.fetchStatus().get("nodes")) {
       if (ZONES.get(node.get("id").asInt() - 1).equals("east")) {
         ProcessHandle.of(node.get("pid").asLong()).orElseThrow().destroyForcibly();
       }
     }
-    sendLines("second");
+    ebb.sendKeyedLines(KEY_COUNT, "second");
 
     List<String> expectedLines =
         IntStream.range(0, 2 * KEY_COUNT)
@@ -99,16 +95,5 @@ class ZoneIT {
                 assertThat(ebb.fetchStatus().get("nodes").values())
                     .hasSameSizeAs(ZONES)
                     .allMatch(node -> node.get("tasks").asInt() > 0));
-  }
-
-  private void sendLines(String word) throws Exception {
-    Map<String, Object> settings = Map.of("bootstrap.servers", ebb.getBootstrapAddress());
-    try (var producer =
-        new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
-      for (int index = 0; index < KEY_COUNT; index++) {
-        String key = "key-" + index;
-        producer.send(new ProducerRecord<>("lines", key, key + " " + word)).get();
-      }
-    }
   }
 }

@@ -6,7 +6,7 @@ import dev.ebb.cli.client.UrlOption;
 import dev.ebb.cli.options.StoreOptions;
 import dev.ebb.cluster.io.ObjectStore;
 import dev.ebb.cluster.system.ConfigurationException;
-import dev.ebb.coordinator.history.PositionStore;
+import dev.ebb.coordinator.history.MetadataStore;
 import java.io.IOException;
 import java.util.Locale;
 import java.util.concurrent.Callable;
@@ -30,7 +30,7 @@ public final class BackupCommand implements Callable<Integer> {
     try (AdminClient client = urlOption.createClient()) {
       var cluster = new HttpSourceCluster(client);
       String clusterId = cluster.describeCluster().clusterId();
-      if (!new PositionStore(store).belongsTo(clusterId)) {
+      if (!new MetadataStore(store).belongsTo(clusterId)) {
         throw new ConfigurationException(
             "--store is not the object store of cluster "
                 + clusterId

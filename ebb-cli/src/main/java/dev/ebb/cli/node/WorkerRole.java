@@ -15,7 +15,7 @@ import dev.ebb.cluster.system.LocalDisk;
 import dev.ebb.cluster.system.NettyEventLoop;
 import dev.ebb.cluster.system.PendingWrites;
 import dev.ebb.coordinator.consensus.ClusterIdentity;
-import dev.ebb.coordinator.history.PositionStore;
+import dev.ebb.coordinator.history.MetadataStore;
 import dev.ebb.deploy.JarLoader;
 import dev.ebb.deploy.PipelineVersions;
 import dev.ebb.gateway.kafka.KafkaGateway;
@@ -127,7 +127,7 @@ final class WorkerRole {
     ObjectStore store = environment.objectStore();
     waitUntilMounted(store);
     // Another cluster's store or a backup has the same jar, and this worker would delete its runs.
-    if (!new PositionStore(store).belongsTo(view.clusterId())) {
+    if (!new MetadataStore(store).belongsTo(view.clusterId())) {
       throw new ConfigurationException(
           "--store is not the object store of cluster " + view.clusterId());
     }

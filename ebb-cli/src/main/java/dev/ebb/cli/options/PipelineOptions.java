@@ -8,7 +8,7 @@ import dev.ebb.cluster.metadata.ClusterSeed;
 import dev.ebb.cluster.metadata.Deployment;
 import dev.ebb.cluster.metadata.ShardCounts;
 import dev.ebb.cluster.system.ConfigurationException;
-import dev.ebb.coordinator.history.PositionStore;
+import dev.ebb.coordinator.history.MetadataStore;
 import dev.ebb.deploy.PipelineSource;
 import java.io.IOException;
 import java.util.Optional;
@@ -49,7 +49,7 @@ public final class PipelineOptions {
     }
     // A coordinator that joins an existing cluster needs no pipeline.
     PipelineSource.Draft draft =
-        new PositionStore(store).hasCluster() ? null : draftFirstVersion(maxWorkers);
+        new MetadataStore(store).hasCluster() ? null : draftFirstVersion(maxWorkers);
     // A coordinator with an empty disk may yet join a cluster whose store is not mounted.
     return () -> {
       try {

@@ -13,6 +13,7 @@ import dev.ebb.cluster.metadata.Command;
 import dev.ebb.cluster.metadata.Deployment;
 import dev.ebb.cluster.metadata.HistoryPosition;
 import dev.ebb.cluster.metadata.Member;
+import dev.ebb.cluster.metadata.Ownership;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -79,13 +80,17 @@ public sealed interface ControlMessage {
    * no later state.
    *
    * @param position the leader's state
+   * @param uploadedVersion the latest state that the object store is known to have
+   * @param ownRecords those of the recipient's tasks that changed
    * @param sendTimeMs by the leader's monotonic clock
    * @param timeBounds null until the leader has the clocks of two nodes
    */
   record Update(
       HistoryPosition position,
+      long uploadedVersion,
       List<Member> members,
       List<Route> routes,
+      List<Ownership> ownRecords,
       long flushIntervalNanos,
       long sendTimeMs,
       ClusterClock.@Nullable Bounds timeBounds,

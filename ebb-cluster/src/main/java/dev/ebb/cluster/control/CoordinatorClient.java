@@ -25,6 +25,7 @@ import dev.ebb.cluster.metadata.Command;
 import dev.ebb.cluster.metadata.Deployment;
 import dev.ebb.cluster.metadata.LogMetadata;
 import dev.ebb.cluster.metadata.Member;
+import dev.ebb.cluster.metadata.MetadataDelta;
 import dev.ebb.cluster.metadata.NodeDescriptor;
 import dev.ebb.cluster.metadata.Ownership;
 import java.time.Duration;
@@ -53,6 +54,7 @@ public final class CoordinatorClient implements ControlPlane, AutoCloseable {
   private final LeaderConnection leader;
   private final PeerProber prober;
   private final RejoinCheck rejoinCheck;
+  private final UploadTracker uploads = new UploadTracker();
   private final SortedMap<NodeId, Member> members = new TreeMap<>();
   private final Map<TaskId, Route> routes = new HashMap<>();
   private final Map<TaskId, Route> pendingRoutes = new LinkedHashMap<>();
@@ -176,6 +178,16 @@ public final class CoordinatorClient implements ControlPlane, AutoCloseable {
     var outcome = new CompletableFuture<Outcome>();
     sendCommand(command, outcome::complete);
     return outcome;
+  }
+
+  @Override
+  public CompletableFuture<Void> awaitUpload() {
+    return uploads.awaitUpload();
+  }
+
+  @Override
+  public @Nullable MetadataDelta takeDelta() {
+    return uploads.takeDelta(getDeployment());
   }
 
   @Override
@@ -373,6 +385,10 @@ public final class CoordinatorClient implements ControlPlane, AutoCloseable {
     }
     List<Route> changedRoutes = applyRoutes(update.routes());
     updateSelf();
+    uploads.addRecords(update);
+    if (!isFenced()) {
+      uploads.confirmUpload(update);
+    }
 
     if (isFenced() && !wasFenced) {
       notifyListeners(Listener::onFenced);

@@ -6,6 +6,7 @@ import dev.ebb.cluster.Outcome;
 import dev.ebb.cluster.metadata.Command;
 import dev.ebb.cluster.metadata.LogMetadata;
 import dev.ebb.cluster.metadata.Member;
+import dev.ebb.cluster.metadata.MetadataDelta;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Optional;
@@ -41,6 +42,19 @@ public interface MetadataClient {
 
   /** Stops probing {@code peer}, since traffic to it progresses again. */
   default void clearSuspicion(Incarnation peer) {}
+
+  /**
+   * Completes once the object store has all metadata that this client has seen. Every deletion
+   * waits for that, so that all which the stored snapshot names exists. The future never fails.
+   */
+  default CompletableFuture<Void> awaitUpload() {
+    return CompletableFuture.completedFuture(null);
+  }
+
+  /** Returns what has changed since the previous call, or null. */
+  default @Nullable MetadataDelta takeDelta() {
+    return null;
+  }
 
   /** Submits {@code command}, and retries until its outcome is known. The future never fails. */
   CompletableFuture<Outcome> submit(Command command);

@@ -200,4 +200,7 @@ public sealed interface Command {
       return "ProposeFormUpgrade[obstacle=" + obstacle + "]";
     }
   }
+
+  /** Takes one step from a snapshot in the object store to the current metadata. */
+  record Recover(RecoveryStep step) implements Command {}
 }

@@ -9,11 +9,11 @@ import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.ObjectStore;
 import dev.ebb.cluster.metadata.Command;
 import dev.ebb.cluster.metadata.HistoryPosition;
+import dev.ebb.cluster.metadata.RecoveryStep;
 import dev.ebb.coordinator.state.ClusterState;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -23,7 +23,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Decides whether a leader may act on its metadata, for one term.
+ * Decides whether a leader may act on its metadata, for one term, and uploads that metadata.
  *
  * <p>Raft cannot notice that a majority has returned with old or empty disks, so the metadata is
  * compared with witnesses: the position that leaders keep in the object store, and the one that
@@ -34,20 +34,29 @@ public final class HistoryVerifier implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(HistoryVerifier.class);
   private static final Duration STORE_INTERVAL = Duration.ofSeconds(1);
 
+  /** After an upload, the next one waits this long per byte, which bounds the traffic to 1 MB/s. */
+  private static final Duration UPLOAD_PAUSE_PER_BYTE = Duration.ofNanos(1000);
+
+  /** A serving leader's metadata changes, and is uploaded, several times within this. */
+  private static final Duration MIN_STORE_IDLE_DURATION = Duration.ofSeconds(5);
+
+  private static final Duration UPLOAD_TIMEOUT = Duration.ofSeconds(30);
+  private static final int SNAPSHOT_PART_BYTES = 512 << 10;
+
   private final EventLoop loop;
   private final ClusterState state;
   private final MetadataClient metadata;
-  private final PositionStore store;
+  private final MetadataStore store;
   private final Set<NodeId> coordinators;
   private final Runnable onChanged;
   private final Command.BeginTerm beginTerm;
   private final Cancellable timer;
   private final Set<NodeId> unrestartedCoordinators = new HashSet<>();
 
-  /** What the object store may hold of this history. */
-  private final List<HistoryPosition> storedPositions = new ArrayList<>();
-
-  private @Nullable HistoryPosition lastStoredPosition;
+  private MetadataStore.@Nullable Stored stored;
+  private long storeChangeNanos;
+  private long uploadedVersion;
+  private Set<NodeId> uploadedNodes;
   private @Nullable HistoryPosition lostPosition;
   private @Nullable String conflict;
   private String storeFailure = "it has not answered yet";
@@ -55,6 +64,7 @@ public final class HistoryVerifier implements AutoCloseable {
   private boolean hasWitnessInStore;
   private boolean isStoreBusy;
   private boolean isStoreDue;
+  private boolean isInstalling;
   private boolean isClosed;
 
   /**
@@ -72,9 +82,11 @@ public final class HistoryVerifier implements AutoCloseable {
     this.loop = loop;
     this.state = state;
     this.metadata = metadata;
-    this.store = new PositionStore(objectStore);
+    this.store = new MetadataStore(objectStore);
     this.coordinators = coordinators;
     this.onChanged = onChanged;
+    storeChangeNanos = loop.getNanoTime();
+    uploadedNodes = Set.copyOf(state.getMembership().listExpectedNodes());
     beginTerm = new Command.BeginTerm(loop.getRandom().nextLong());
     var _ = metadata.submit(beginTerm);
     timer = loop.schedulePeriodically(STORE_INTERVAL, this::updateStore);
@@ -92,8 +104,17 @@ public final class HistoryVerifier implements AutoCloseable {
         && (hasWitnessInStore || 2 * unrestartedCoordinators.size() > coordinators.size());
   }
 
-  /** Returns why the leader does not serve, if it does not. */
+  public boolean isUploadOverdue() {
+    return mayServe() && loop.getNanoTime() - storeChangeNanos > UPLOAD_TIMEOUT.toNanos();
+  }
+
+  /** Returns why the leader does not serve or cannot upload, if so. */
   public Optional<String> describeWait() {
+    if (isUploadOverdue()) {
+      return Optional.of(
+          "no log or checkpoint is deleted until the leader can upload the metadata: "
+              + storeFailure);
+    }
     if (conflict != null || mayServe()) {
       return Optional.ofNullable(conflict);
     }
@@ -109,33 +130,80 @@ public final class HistoryVerifier implements AutoCloseable {
       return;
     }
     if (state.getDeployment() == null || seen.clusterId().equals(state.getClusterId())) {
-      verifyPosition(node.node().toString(), seen);
+      verifyNodePosition(node.node().toString(), seen);
     }
     if (metadata.findLiveMember(node) != null && coordinators.contains(node.node())) {
       unrestartedCoordinators.add(node.node());
     }
   }
 
-  /** Stores the present position now, and not at the next interval. */
+  /** Returns the version up to which nodes may delete what the metadata no longer names. */
+  public long getUploadedVersion() {
+    return state.getRecovery().isPending() ? 0 : uploadedVersion;
+  }
+
+  /**
+   * Returns whether a recovery would look for logs on {@code node}. Only then may it get a task.
+   */
+  public boolean isInUploadedSnapshot(NodeId node) {
+    return uploadedNodes.contains(node);
+  }
+
+  /**
+   * Starts to replace lost metadata by the latest snapshot, and returns what that waits for.
+   *
+   * @throws IllegalArgumentException if the object store has no snapshot of this cluster
+   */
+  public String installSnapshot() {
+    if (conflict == null || !isStoreVerified) {
+      return "the metadata must be compared with the object store: " + storeFailure;
+    }
+    if (stored == null
+        || stored.content().snapshot().length == 0
+        || (state.getDeployment() != null && !isOwnStore(stored))) {
+      throw new IllegalArgumentException("--store has no snapshot of this cluster's metadata");
+    }
+    if (loop.getNanoTime() - storeChangeNanos < MIN_STORE_IDLE_DURATION.toNanos()) {
+      return "checking that no other coordinators use the object store";
+    }
+    if (!isInstalling) {
+      isInstalling = true;
+      MetadataStore.Content content = stored.content();
+      submitSnapshot(
+          state.containsPosition(content.position()) ? state.createSnapshot() : content.snapshot(),
+          content.timeMs());
+    }
+    return "installing the snapshot";
+  }
+
+  /** Uploads the present state now, and not at the next interval. */
   public void updateStore() {
     isStoreDue = isStoreBusy;
     if (isClosed || isStoreBusy) {
       return;
     }
-    if (conflict != null) {
-      if (lostPosition != null) {
-        storePosition(lostPosition, List.of());
-      }
-    } else if (!isStoreVerified) {
+    MetadataStore.Stored previous = stored;
+    if (lostPosition != null
+        && previous != null
+        && isOwnStore(previous)
+        && previous.content().lostPosition() == null) {
+      MetadataStore.Content content = previous.content();
+      var marked =
+          new MetadataStore.Content(
+              content.position(), lostPosition, content.timeMs(), content.snapshot());
+      callStore(() -> store.replaceLatest(previous, marked), this::verifyStore);
+    } else if (conflict != null || !isStoreVerified) {
       boolean isNewCluster = state.getDeployment() == null;
       callStore(
           () ->
               isNewCluster && !store.objectStore().isInitialized()
-                  ? List.of()
-                  : store.listPositions(),
+                  ? Optional.empty()
+                  : store.readLatest(),
           this::verifyStore);
-    } else if (isTermBegun() && state.getDeployment() != null) {
-      storeCurrentPosition();
+    } else if (isTermBegun()
+        && state.getDeployment() != null
+        && uploadedVersion < state.getPosition().version()) {
+      uploadState(previous);
     }
   }
 
@@ -149,18 +217,61 @@ public final class HistoryVerifier implements AutoCloseable {
     return state.getPosition().termId() == beginTerm.termId();
   }
 
-  private void verifyStore(List<HistoryPosition> positions) {
-    // No node joins before the first position is stored, and the last one is never deleted.
-    if (positions.isEmpty() && !metadata.getMembers().isEmpty()) {
+  private boolean isOwnStore(MetadataStore.Stored latest) {
+    return latest.content().position().clusterId().equals(state.getClusterId());
+  }
+
+  private void submitSnapshot(byte[] snapshot, long timeMs) {
+    int partCount = Math.ceilDiv(snapshot.length, SNAPSHOT_PART_BYTES);
+    for (int index = 0; index < partCount; index++) {
+      int start = index * SNAPSHOT_PART_BYTES;
+      byte[] part =
+          Arrays.copyOfRange(
+              snapshot, start, Math.min(start + SNAPSHOT_PART_BYTES, snapshot.length));
+      var _ = metadata.submit(new Command.Recover(new RecoveryStep.AddSnapshotPart(index, part)));
+    }
+    var _ =
+        metadata.submit(
+            new Command.Recover(
+                new RecoveryStep.InstallSnapshot(partCount, loop.getRandom().nextLong(), timeMs)));
+  }
+
+  private void verifyStore(Optional<MetadataStore.Stored> latest) {
+    HistoryPosition previousPosition = stored == null ? null : stored.content().position();
+    stored = latest.orElse(null);
+    isStoreDue |= !isStoreVerified;
+    // No node joins before the first upload, and the object is never deleted.
+    isStoreVerified = latest.isPresent() || metadata.getMembers().isEmpty();
+    if (!isStoreVerified) {
       storeFailure = "it is not the store of cluster " + state.getClusterId();
       isStoreDue = false;
+    }
+    if (latest.isEmpty()) {
       return;
     }
-    positions.forEach(position -> verifyPosition("the object store", position));
-    storedPositions.addAll(positions);
-    isStoreVerified = true;
-    hasWitnessInStore = !positions.isEmpty();
-    isStoreDue = true;
+    MetadataStore.Content content = latest.get().content();
+    if (!content.position().equals(previousPosition)) {
+      storeChangeNanos = loop.getNanoTime();
+    }
+    verifyPosition("the object store", content.position());
+    if (content.lostPosition() != null) {
+      verifyNodePosition("the object store", content.lostPosition());
+    }
+    hasWitnessInStore = content.position().version() >= state.getRecovery().getFirstVersion();
+    if (conflict == null && content.snapshot().length > 0) {
+      uploadedVersion = content.position().version();
+    }
+  }
+
+  private void verifyNodePosition(String witness, HistoryPosition position) {
+    if (conflict != null || position.version() < state.getRecovery().getFirstVersion()) {
+      return;
+    }
+    verifyPosition(witness, position);
+    if (conflict != null && position.clusterId().equals(state.getClusterId())) {
+      lostPosition = position; // Stored, so that the evidence outlasts a node's process.
+      updateStore();
+    }
   }
 
   private void verifyPosition(String witness, HistoryPosition position) {
@@ -169,10 +280,6 @@ public final class HistoryVerifier implements AutoCloseable {
     }
     String description = describeConflict(witness, position);
     conflict = description;
-    if (position.clusterId().equals(state.getClusterId())) {
-      lostPosition = position; // Stored, so that the evidence outlasts a node's process.
-      updateStore();
-    }
     // A deposed leader is behind its witnesses too, but cannot commit.
     loop.whenSucceeded(metadata.submit(beginTerm), _ -> LOG.error("Not leading: {}", description));
   }
@@ -180,38 +287,36 @@ public final class HistoryVerifier implements AutoCloseable {
   private String describeConflict(String witness, HistoryPosition position) {
     if (position.clusterId().equals(state.getClusterId())) {
       return ("the coordinators have lost metadata: %s has seen version %d, which is not in their"
-              + " history; a majority of them has returned with old or empty disks")
+              + " history; a majority of them has returned with old or empty disks. If no"
+              + " current disk is left, run 'ebb recover'")
           .formatted(witness, position.version());
     }
     return ("%s belongs to cluster %s, of which the coordinators have no metadata; either they have"
-            + " lost their disks, or this is another cluster, which needs a store of its own")
+            + " lost their disks, which 'ebb recover' repairs, or this is another cluster,"
+            + " which needs a store of its own")
         .formatted(witness, position.clusterId());
   }
 
-  private void storeCurrentPosition() {
-    HistoryPosition position = state.getPosition();
-    // After a failure, the same name is written again, so that an outage does not grow the list.
-    boolean isRetry =
-        !storedPositions.isEmpty()
-            && storedPositions.getLast().termId() == position.termId()
-            && !storedPositions.getLast().equals(lastStoredPosition);
-    if (!isRetry && !position.equals(lastStoredPosition)) {
-      storedPositions.add(position);
-    }
-    storePosition(storedPositions.getLast(), List.copyOf(storedPositions));
+  private void uploadState(MetadataStore.@Nullable Stored previous) {
+    var content =
+        new MetadataStore.Content(
+            state.getPosition(), null, loop.getWallTimeMs(), state.createSnapshot());
+    Set<NodeId> nodes = Set.copyOf(state.getMembership().listExpectedNodes());
+    callStore(
+        () -> store.replaceLatest(previous, content),
+        latest -> {
+          verifyStore(latest);
+          if (uploadedVersion == content.position().version()) {
+            uploadedNodes = nodes;
+          }
+        });
   }
 
-  private void storePosition(HistoryPosition position, List<HistoryPosition> ancestors) {
-    if (position.equals(lastStoredPosition)) {
-      return;
+  private void endPause() {
+    isStoreBusy = false;
+    if (isStoreDue) {
+      updateStore();
     }
-    callStore(
-        () -> store.storePosition(position, ancestors),
-        stored -> {
-          lastStoredPosition = stored;
-          storedPositions.retainAll(List.of(stored));
-          hasWitnessInStore = true;
-        });
   }
 
   private <T> void callStore(Callable<T> operation, Consumer<T> onSuccess) {
@@ -221,11 +326,9 @@ public final class HistoryVerifier implements AutoCloseable {
         result -> {
           if (!isClosed) {
             onSuccess.accept(result);
-            isStoreBusy = false;
             onChanged.run();
-            if (isStoreDue) {
-              updateStore();
-            }
+            int sizeBytes = stored == null ? 0 : stored.content().snapshot().length;
+            loop.schedule(UPLOAD_PAUSE_PER_BYTE.multipliedBy(sizeBytes), this::endPause);
           }
         },
         failure -> {

@@ -24,6 +24,8 @@ import dev.ebb.cluster.metadata.LogCommand;
 import dev.ebb.cluster.metadata.LogMetadata;
 import dev.ebb.cluster.metadata.LogRange;
 import dev.ebb.cluster.metadata.Member;
+import dev.ebb.cluster.metadata.Ownership;
+import dev.ebb.cluster.metadata.RecoveryStep;
 import dev.ebb.cluster.metadata.Segment;
 import dev.ebb.cluster.metadata.compat.MetadataDecoders;
 import dev.ebb.log.LogDirectory;
@@ -48,12 +50,15 @@ public final class ClusterState {
               9,
               MetadataDecoders.createCodec(Snapshot.class, Revision.V3)::decode));
 
+  private static final String RECOVERY_REASON = "the metadata is being recovered";
+
   private final Membership membership;
   private final LogDirectory logs;
   private final OwnershipTable ownerships;
   private final TermHistory terms;
   private final Catalog catalog;
   private final DeploymentState deployments;
+  private final RecoveryState recovery;
   private long version;
   private String clusterId;
   private @Nullable Integer fixedWorkerCount;
@@ -62,8 +67,9 @@ public final class ClusterState {
   private Command.RecordCosts costs;
   private RetentionClock retentionClock;
 
-  /** The latest value of each member and route that has changed. */
-  public record Changes(List<Member> members, List<Route> routes) {
+  /** The latest value of each member, route and ownership record that has changed. */
+  public record Changes(List<Member> members, List<Route> routes, List<Ownership> records) {
+    /** Returns whether no member and no route has changed. */
     public boolean isEmpty() {
       return members.isEmpty() && routes.isEmpty();
     }
@@ -83,7 +89,9 @@ public final class ClusterState {
       RateHistory rateHistory,
       @Since(Revision.V2) Command.RecordCosts costs,
       @Since(Revision.V3) RetentionClock retentionClock,
-      @Since(Revision.V3) Renumbering renumbering) {}
+      @Since(Revision.V3) Renumbering renumbering,
+      @Since(Revision.V4) @Nullable RecoveryProgress recovery,
+      @Since(Revision.V4) List<RecoveryStep.AddSnapshotPart> snapshotParts) {}
 
   /** Creates the state of a new cluster. */
   public ClusterState() {
@@ -102,7 +110,9 @@ public final class ClusterState {
             RateHistory.EMPTY,
             new Command.RecordCosts(Map.of()),
             RetentionClock.EMPTY,
-            Renumbering.NONE));
+            Renumbering.NONE,
+            null,
+            List.of()));
   }
 
   private ClusterState(Snapshot snapshot) {
@@ -114,6 +124,14 @@ public final class ClusterState {
     ownerships = new OwnershipTable(snapshot.ownerships(), membership, logs);
     catalog = new Catalog(snapshot.catalog(), snapshot.renumbering());
     deployments = new DeploymentState(snapshot.deployments(), membership, ownerships);
+    recovery =
+        new RecoveryState(
+            snapshot.recovery(),
+            snapshot.snapshotParts(),
+            membership,
+            logs,
+            ownerships,
+            deployments);
     fixedWorkerCount = snapshot.fixedWorkerCount();
     usage = snapshot.usage();
     rateHistory = snapshot.rateHistory();
@@ -142,7 +160,9 @@ public final class ClusterState {
             rateHistory,
             costs,
             retentionClock,
-            catalog.getRenumbering()));
+            catalog.getRenumbering(),
+            recovery.getProgress(),
+            recovery.getSnapshotParts()));
   }
 
   public Outcome apply(Command command) {
@@ -162,8 +182,13 @@ public final class ClusterState {
       case Command.Deploy deploy -> deploy(deploy.clusterId(), deploy.deployment(), false);
       case Command.Restore restore -> deploy(restore.clusterId(), restore.deployment(), true);
       case Command.ProposeDeployment(Deployment proposed, boolean mayChangeKeys) ->
-          deployments.proposeCandidate(new Candidate(version, proposed, mayChangeKeys));
-      case Command.ProposeFormUpgrade upgrade -> deployments.proposeFormUpgrade(version, upgrade);
+          recovery.isPending()
+              ? reject(RECOVERY_REASON)
+              : deployments.proposeCandidate(new Candidate(version, proposed, mayChangeKeys));
+      case Command.ProposeFormUpgrade upgrade ->
+          recovery.isPending()
+              ? reject(RECOVERY_REASON)
+              : deployments.proposeFormUpgrade(version, upgrade);
       case Command.RecordLoad load -> deployments.recordLoad(load);
       case Command.Join join -> join(join);
       case Command.SetStatus change -> membership.setStatus(change.member(), change.status());
@@ -184,7 +209,14 @@ public final class ClusterState {
       case Command.RecordFailedCall call -> ownerships.recordFailedCall(call);
       case Command.SkipRecord skip -> ownerships.skipRecord(skip.task());
       case Command.ResumeTask resume -> ownerships.resume(resume);
-      case Command.AcceptLoss accept -> ownerships.acceptLoss(accept.writer());
+      case Command.AcceptLoss accept -> {
+        recovery.acceptLoss(accept.writer());
+        yield ownerships.acceptLoss(accept.writer());
+      }
+      case Command.Recover(RecoveryStep step) -> {
+        recovery.applyStep(step);
+        yield ACCEPTED;
+      }
       case RecordUsage totals -> recordUsage(totals);
       case Command.RecordRate sample -> recordRate(sample);
       case Command.RecordClock(long uptimeMs, long offsetMs) -> {
@@ -200,7 +232,8 @@ public final class ClusterState {
 
   /** Returns what changed since the previous call. */
   public Changes drainChanges() {
-    return new Changes(membership.drainChanges(), ownerships.drainChanges());
+    return new Changes(
+        membership.drainChanges(), ownerships.drainChanges(), ownerships.drainChangedRecords());
   }
 
   public HistoryPosition getPosition() {
@@ -223,6 +256,10 @@ public final class ClusterState {
 
   public DeploymentState getDeploymentState() {
     return deployments;
+  }
+
+  public RecoveryState getRecovery() {
+    return recovery;
   }
 
   public Membership getMembership() {
@@ -269,6 +306,9 @@ public final class ClusterState {
 
   /** Returns why {@code node} cannot be released yet, or nothing if it can. */
   public Optional<String> findReleaseBlocker(NodeId node) {
+    if (recovery.isPending()) {
+      return Optional.of(RECOVERY_REASON);
+    }
     Member member = membership.getMember(node);
     if (member == null) {
       return Optional.empty();
@@ -289,6 +329,13 @@ public final class ClusterState {
         .filter(log -> !log.writer().equals(runningWriter) && hasReplicaOn(log, node))
         .findFirst()
         .map(log -> node + " has replicas of the log of " + log.writer());
+  }
+
+  void beginRecovery(RecoveryStep.InstallSnapshot install) {
+    // The gap belongs to a new term, so that this history contains no lost position.
+    terms.beginTerm(install.termId(), version + 1);
+    recovery.beginRecovery(version, install.timeMs());
+    version = recovery.getFirstVersion();
   }
 
   /** Returns whether {@code writer} has no task, and only other nodes store its needed entries. */
@@ -357,6 +404,9 @@ public final class ClusterState {
   }
 
   private Outcome changeLog(LogCommand change) {
+    if (change instanceof LogCommand.ConfirmDeletion && recovery.isPending()) {
+      return reject(RECOVERY_REASON);
+    }
     Outcome outcome = logs.apply(change, membership::isFenced);
     ownerships.truncateLog(change.writer());
     return outcome;

@@ -136,7 +136,21 @@ public final class DeploymentState {
         || !listLoadingWorkers().isEmpty()) {
       return;
     }
-    current = candidate.deployment();
+    activateIfLater(candidate.deployment());
+  }
+
+  void dropCandidate(String reason) {
+    if (candidate != null) {
+      failure = reason;
+      candidate = null;
+    }
+  }
+
+  void activateIfLater(Deployment deployment) {
+    if (current != null && deployment.getVersion() <= current.getVersion()) {
+      return;
+    }
+    current = deployment;
     candidate = null;
     loadedWorkers.clear();
     for (TaskId task : current.listTasks()) {

@@ -92,6 +92,18 @@ public final class Membership {
     return Collections.unmodifiableSet(allocatedNodes);
   }
 
+  /** Returns the nodes that run or are expected to restart, and so may get tasks and segments. */
+  public List<NodeId> listExpectedNodes() {
+    return members.values().stream()
+        .filter(
+            member ->
+                member.status() != Status.FENCED
+                    || member.descriptor().isCoordinator()
+                    || allocatedNodes.contains(member.getNodeId()))
+        .map(Member::getNodeId)
+        .toList();
+  }
+
   /** Returns the nodes that were released and not allocated again. */
   public Set<NodeId> getReleasedNodes() {
     return Collections.unmodifiableSet(releasedNodes);
@@ -186,6 +198,12 @@ public final class Membership {
     }
     put(new Member(member.descriptor(), member.generation(), status));
     return ACCEPTED;
+  }
+
+  void fenceAll(int skippedGenerationCount) {
+    lastGeneration += skippedGenerationCount;
+    List.copyOf(members.values())
+        .forEach(member -> put(new Member(member.descriptor(), ++lastGeneration, Status.FENCED)));
   }
 
   Outcome allocate(NodeId node) {

@@ -43,7 +43,9 @@ public final class OwnershipTable {
   private final Map<Incarnation, Map<TaskId, Long>> neededIndexes = new HashMap<>();
 
   private final SortedMap<TaskId, Route> changedRoutes = new TreeMap<>();
+  private final SortedMap<TaskId, Ownership> changedRecords = new TreeMap<>();
   private long transferCount;
+  private boolean isTruncationSuspended;
 
   record Snapshot(List<Ownership> records, long transferCount) {
     static final Snapshot EMPTY = new Snapshot(List.of(), 0);
@@ -54,6 +56,7 @@ public final class OwnershipTable {
     this.logs = logs;
     this.transferCount = snapshot.transferCount();
     snapshot.records().forEach(this::insert);
+    changedRecords.clear();
   }
 
   /** Returns every record, by ascending task. */
@@ -291,8 +294,25 @@ public final class OwnershipTable {
     return ACCEPTED;
   }
 
+  /** Takes a record from a worker's log, unless the task is in a later epoch. */
+  void adoptRecord(Ownership record) {
+    Ownership previous = records.get(record.task());
+    if (previous != null && previous.epoch() <= record.epoch()) {
+      record.ranges().forEach(range -> logs.createLog(range.writer())); // It may be lost entirely.
+      replace(previous, record);
+    }
+  }
+
+  /** While records are out of date, they do not show which logs are needed. */
+  void setTruncationSuspended(boolean isSuspended) {
+    isTruncationSuspended = isSuspended;
+  }
+
   /** Drops the part of {@code writer}'s log that no record refers to. */
   void truncateLog(Incarnation writer) {
+    if (isTruncationSuspended) {
+      return;
+    }
     Map<TaskId, Long> indexes = neededIndexes.get(writer);
     if (indexes == null && membership.isFenced(writer)) {
       logs.deleteLog(writer); // A fenced writer gets no task, so this log needs no seal.
@@ -304,6 +324,12 @@ public final class OwnershipTable {
   List<Route> drainChanges() {
     List<Route> changes = List.copyOf(changedRoutes.values());
     changedRoutes.clear();
+    return changes;
+  }
+
+  List<Ownership> drainChangedRecords() {
+    List<Ownership> changes = List.copyOf(changedRecords.values());
+    changedRecords.clear();
     return changes;
   }
 
@@ -373,6 +399,7 @@ public final class OwnershipTable {
 
   private void insert(Ownership record) {
     records.put(record.task(), record);
+    changedRecords.put(record.task(), record);
     for (LogRange range : record.ranges()) {
       neededIndexes
           .computeIfAbsent(range.writer(), _ -> new HashMap<>())

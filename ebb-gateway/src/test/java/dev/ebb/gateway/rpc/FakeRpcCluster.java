@@ -101,7 +101,9 @@ final class FakeRpcCluster implements AutoCloseable {
     var update =
         new ControlMessage.Update(
             new HistoryPosition("cluster", 1, 1),
+            0,
             List.of(new Member(descriptor, 1, Member.Status.ACTIVE)),
+            List.of(),
             List.of(),
             0,
             0,

@@ -37,6 +37,7 @@ final class RecoveryService implements Receiver<RecoveryMessage> {
     CompletableFuture<RecoveryMessage> response =
         switch (message) {
           case RecoveryMessage.Seal request -> sealSegments(request);
+          case RecoveryMessage.ListSegments _ -> listSegments();
           case RecoveryMessage.Read request -> readEntries(request);
           case RecoveryMessage.Copy request -> copySegment(request, connection);
           default -> CompletableFuture.failedFuture(new IOException("the message is no request"));
@@ -86,6 +87,25 @@ final class RecoveryService implements Receiver<RecoveryMessage> {
             _ ->
                 new RecoveryMessage.Sealed(
                     self, extents, recoverableEndIndexes, copiedNumbers, damagedNumbers));
+  }
+
+  private CompletableFuture<RecoveryMessage> listSegments() {
+    var files = new ArrayList<CompletableFuture<RecoveryMessage.SegmentList.File>>();
+    for (SegmentId id : segments.listSegments()) {
+      StoredSegment segment = segments.findSegment(id);
+      if (segment != null) {
+        files.add(
+            segment
+                .findExtent()
+                .thenApply(
+                    extent -> new RecoveryMessage.SegmentList.File(id, extent, segment.isCopy())));
+      }
+    }
+    return CompletableFuture.allOf(files.toArray(CompletableFuture<?>[]::new))
+        .thenApply(
+            _ ->
+                new RecoveryMessage.SegmentList(
+                    self, files.stream().map(CompletableFuture::join).toList()));
   }
 
   private CompletableFuture<RecoveryMessage> readEntries(RecoveryMessage.Read request) {

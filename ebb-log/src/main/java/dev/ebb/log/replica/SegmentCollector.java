@@ -49,7 +49,11 @@ final class SegmentCollector implements AutoCloseable {
       Incarnation writer = segment.writer();
       if (pendingWriters.add(writer)) {
         metadataLoop.execute(
-            () -> loop.whenSucceeded(findGarbage(writer), isGarbage -> collect(writer, isGarbage)));
+            () ->
+                loop.whenSucceeded(
+                    findGarbage(writer)
+                        .thenCompose(isGarbage -> metadata.awaitUpload().thenApply(_ -> isGarbage)),
+                    isGarbage -> collect(writer, isGarbage)));
       }
     }
   }

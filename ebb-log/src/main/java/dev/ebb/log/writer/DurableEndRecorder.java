@@ -7,6 +7,7 @@ import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.metadata.Command;
 import dev.ebb.cluster.metadata.LogCommand;
+import dev.ebb.cluster.metadata.RecoveryStep;
 import java.time.Duration;
 import java.util.function.LongSupplier;
 
@@ -34,6 +35,11 @@ final class DurableEndRecorder implements AutoCloseable {
   @Override
   public void close() {
     timer.cancel();
+    // A recovery of the metadata fences all writers. This proves to it that the log is complete.
+    var _ =
+        metadata.submit(
+            new Command.Recover(
+                new RecoveryStep.RecordLogEnd(writer, durableEndIndex.getAsLong())));
   }
 
   private void recordEnd() {

@@ -6,8 +6,10 @@ import dev.ebb.cluster.control.MetadataClient;
 import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.Network;
+import dev.ebb.cluster.metadata.MetadataDelta;
 import dev.ebb.cluster.metadata.Segment;
 import dev.ebb.log.AppendMessage;
+import dev.ebb.log.DeltaParts;
 import dev.ebb.log.Entry;
 import dev.ebb.log.LogPart;
 import dev.ebb.log.Members;
@@ -89,7 +91,8 @@ public final class LogWriter implements AutoCloseable {
    * @throws IllegalArgumentException if the entry exceeds {@link Entry#MAX_BYTES}
    */
   public long append(List<LogPart> parts) {
-    Entry entry = Entry.of(parts);
+    MetadataDelta delta = metadata.takeDelta();
+    Entry entry = Entry.of(delta == null ? parts : DeltaParts.appendPart(parts, delta));
     long byteCount = entry.countBytes();
     if (byteCount > Entry.MAX_BYTES) {
       throw new IllegalArgumentException(

@@ -1,6 +1,7 @@
 package dev.ebb.worker.ownership;
 
 import dev.ebb.cluster.TaskId;
+import dev.ebb.cluster.control.MetadataClient;
 import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.ObjectStore;
@@ -32,12 +33,14 @@ public final class CheckpointStore implements AutoCloseable {
 
   private final EventLoop loop;
   private final ObjectStore objectStore;
+  private final MetadataClient metadata;
   private final Queue<Deletion> deferredDeletions = new ArrayDeque<>();
   private @Nullable Cancellable deferralTimer;
   private boolean isFailing;
   private boolean isClosed;
 
-  public CheckpointStore(EventLoop loop, ObjectStore objectStore) {
+  public CheckpointStore(EventLoop loop, ObjectStore objectStore, MetadataClient metadata) {
+    this.metadata = metadata;
     this.loop = loop;
     this.objectStore = objectStore;
   }
@@ -110,6 +113,10 @@ public final class CheckpointStore implements AutoCloseable {
   }
 
   private void runDeletion(String description, Callable<Integer> operation) {
+    loop.whenSucceeded(metadata.awaitUpload(), _ -> runOrDeferDeletion(description, operation));
+  }
+
+  private void runOrDeferDeletion(String description, Callable<Integer> operation) {
     if (deferralTimer == null) {
       runWithRetries(description, operation, _ -> {});
     } else {

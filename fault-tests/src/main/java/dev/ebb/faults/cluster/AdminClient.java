@@ -6,6 +6,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -43,16 +44,23 @@ public final class AdminClient {
                 .POST(HttpRequest.BodyPublishers.ofString("{\"workers\": " + workerCount + "}")));
   }
 
+  public boolean isReady(int nodeId) {
+    HttpResponse<String> response = sendToNode(nodeId, "/ready", HttpRequest.newBuilder());
+    return response != null && response.statusCode() == 200;
+  }
+
+  private @Nullable HttpResponse<String> sendToNode(
+      int nodeId, String path, HttpRequest.Builder request) {
+    request.setHeader("Authorization", "Bearer " + token).uri(URI.create(getUrl(nodeId) + path));
+    return client
+        .sendAsync(request.timeout(TIMEOUT).build(), HttpResponse.BodyHandlers.ofString())
+        .exceptionally(_ -> null)
+        .join();
+  }
+
   private Optional<Status> sendRequest(String path, HttpRequest.Builder request) {
-    request.header("Authorization", "Bearer " + token);
     for (int id = 1; id <= Cluster.COORDINATOR_COUNT; id++) {
-      URI uri = URI.create(getUrl(id) + path);
-      HttpResponse<String> response =
-          client
-              .sendAsync(
-                  request.uri(uri).timeout(TIMEOUT).build(), HttpResponse.BodyHandlers.ofString())
-              .exceptionally(_ -> null)
-              .join();
+      HttpResponse<String> response = sendToNode(id, path, request);
       if (response != null && response.statusCode() == 200) {
         return Optional.of(MAPPER.readValue(response.body(), Status.class));
       }

@@ -192,7 +192,7 @@ public final class NodeProcess {
         "mount", "--options-mode=ignore", "-o", "remount,size=" + sizeBytes, mountPoint.toString());
   }
 
-  boolean hasProcessId(long pid) {
+  public boolean hasProcessId(long pid) {
     return process != null && process.pid() == pid;
   }
 

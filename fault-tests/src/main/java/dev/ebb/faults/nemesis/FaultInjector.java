@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BiPredicate;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,8 @@ final class FaultInjector {
 
   /** Below the node's own {@code --drain-timeout}, which would hide a drain that never ends. */
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(100);
+
+  private static final Duration COORDINATOR_TIMEOUT = Duration.ofSeconds(60);
 
   private static final int SIGTERM_EXIT_CODE = 143;
 
@@ -76,6 +79,8 @@ final class FaultInjector {
           KILL_ALL ->
           restartNodes(victims, restartDelay, () -> createBackup(victim));
       case TERMINATE -> terminateNode(victim, victims.subList(1, victims.size()), restartDelay);
+      case RESTART_WITHOUT_COORDINATOR -> restartWithoutCoordinator(victim, outage, restartDelay);
+      case REPLACE_COORDINATOR -> replaceCoordinator(victim, restartDelay);
       case EMPTY_DISK -> restartNodes(victims, restartDelay, victim::deleteData);
       case OLD_DISK -> restartNodes(victims, restartDelay, victim::restoreBackup);
       case PAUSE_WORKER, PAUSE_LEADER, PAUSE_IN_MIGRATION -> {
@@ -138,6 +143,8 @@ final class FaultInjector {
           List.of(selector.selectWorker());
       case KILL_LEADER, PAUSE_LEADER, ISOLATE_LEADER -> List.of(selector.selectLeader());
       case PARTITION_ONE_WAY, RESET_CONNECTIONS -> List.of(selector.selectAny(cluster.getNodes()));
+      case RESTART_WITHOUT_COORDINATOR, REPLACE_COORDINATOR ->
+          List.of(selector.selectAny(cluster.getCoordinators()));
       case KILL_ALL, PARTITION_RANDOM_LINKS -> cluster.getNodes();
       case KILL_MIGRATION_SOURCE -> selectInMigration(VictimSelector.Migration::source);
       case KILL_MIGRATION_TARGET -> selectInMigration(VictimSelector.Migration::target);
@@ -200,6 +207,70 @@ final class FaultInjector {
       history.appendError(node + " exited with code " + exitCode + " after SIGTERM");
     }
     node.startProcess();
+  }
+
+  private void restartWithoutCoordinator(NodeProcess absent, Wait outage, Wait restartDelay)
+      throws InterruptedException, TimeoutException {
+    NodeProcess restarted = selectOtherCoordinator(absent);
+    waitUntilAllVote();
+    absent.killProcess();
+    outage.await();
+    restartNodes(List.of(restarted), restartDelay, () -> {});
+    waitUntilJoined(restarted);
+    absent.startProcess();
+  }
+
+  private void replaceCoordinator(NodeProcess node, Wait restartDelay)
+      throws InterruptedException, TimeoutException {
+    waitUntilAllVote();
+    if (random.nextBoolean()) {
+      node.killProcess();
+    }
+    changeCoordinators("remove", node);
+    restartNodes(List.of(node), restartDelay, node::deleteData);
+    waitUntilJoined(node);
+    changeCoordinators("add", node);
+  }
+
+  private void changeCoordinators(String action, NodeProcess node) {
+    cluster.runEbb(
+        "coordinators",
+        List.of(
+            action,
+            Integer.toString(node.getId()),
+            "--url=" + selectOtherCoordinator(node).getAdminUrl(),
+            "--credentials=" + cluster.getAdminCredentials()));
+  }
+
+  private NodeProcess selectOtherCoordinator(NodeProcess excluded) {
+    return selector.selectAny(
+        cluster.getCoordinators().stream().filter(node -> !node.equals(excluded)).toList());
+  }
+
+  private void waitUntilAllVote() throws InterruptedException, TimeoutException {
+    waitUntil(
+        "all coordinators vote",
+        () ->
+            cluster.getCoordinators().stream()
+                .allMatch(node -> cluster.getAdmin().isReady(node.getId())));
+  }
+
+  private void waitUntilJoined(NodeProcess node) throws InterruptedException, TimeoutException {
+    waitUntil(
+        node + " joins",
+        () ->
+            cluster.getAdmin().fetchStatus().stream()
+                .flatMap(status -> status.nodes().stream())
+                .anyMatch(member -> node.hasProcessId(member.pid())));
+  }
+
+  private void waitUntil(String expectation, BooleanSupplier condition)
+      throws InterruptedException, TimeoutException {
+    if (!Polling.waitUntil(COORDINATOR_TIMEOUT, condition)) {
+      throw new TimeoutException(
+          "expected within %s that %s; %s"
+              .formatted(COORDINATOR_TIMEOUT, expectation, cluster.getAdmin().fetchStatus()));
+    }
   }
 
   private void restartNodes(List<NodeProcess> victims, Wait delay, Runnable whileStopped)

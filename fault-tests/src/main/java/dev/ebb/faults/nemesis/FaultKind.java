@@ -9,6 +9,10 @@ public enum FaultKind {
   KILL_LEADER_IN_MIGRATION(2),
   KILL_TWO(2),
   KILL_ALL(1),
+  /** Restarts a coordinator while another is down. The two must elect a leader. */
+  RESTART_WITHOUT_COORDINATOR(2),
+  /** Removes a running or a killed coordinator, and adds it again with no files. */
+  REPLACE_COORDINATOR(2),
   /** Drains a node by SIGTERM. In half of the cases another node is killed meanwhile. */
   TERMINATE(3),
   PAUSE_WORKER(2),
@@ -57,6 +61,8 @@ public enum FaultKind {
     return switch (this) {
       case KILL_TWO,
           KILL_ALL,
+          RESTART_WITHOUT_COORDINATOR,
+          REPLACE_COORDINATOR,
           TERMINATE,
           PARTITION_RANDOM_LINKS,
           DROP_CLIENT_RESPONSES,
@@ -71,7 +77,14 @@ public enum FaultKind {
     };
   }
 
+  boolean needsHealthyCluster() {
+    // A process that is starting exits if it cannot reach the store.
+    return this == STORE_OUTAGE
+        || this == RESTART_WITHOUT_COORDINATOR
+        || this == REPLACE_COORDINATOR;
+  }
+
   boolean losesData() {
-    return this == EMPTY_DISK || this == OLD_DISK;
+    return this == EMPTY_DISK || this == OLD_DISK || this == REPLACE_COORDINATOR;
   }
 }

@@ -65,8 +65,7 @@ public final class Nemesis {
         if (kind.losesData() && (hasLostData || Instant.now().isBefore(nextDiskFault))) {
           continue;
         }
-        if (kind == FaultKind.STORE_OUTAGE) {
-          // A process that is starting exits if it cannot reach the store.
+        if (kind.needsHealthyCluster()) {
           awaitRecovery();
         }
         boolean awaitsFailover = isHealthy && kind.allowsFailover() && random.nextBoolean();

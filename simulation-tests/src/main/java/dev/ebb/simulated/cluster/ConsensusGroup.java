@@ -22,9 +22,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A model of Raft, whose library cannot run in virtual time. Its log is never lost. A leader needs
- * links to a majority, followers lag while they are cut off, and a deposed leader acts on its old
- * state until it notices.
+ * A model of Raft, whose library cannot run in virtual time. It loses its log only as a whole. A
+ * leader needs links to a majority, followers lag while they are cut off, and a deposed leader acts
+ * on its old state until it notices.
  */
 final class ConsensusGroup {
   private static final Logger LOG = LoggerFactory.getLogger(ConsensusGroup.class);
@@ -56,6 +56,11 @@ final class ConsensusGroup {
   /** Removes the member of a process that has ended. */
   void removeMember(NodeId node) {
     runningMembers.remove(node);
+  }
+
+  /** Loses the log, as if all disks were empty. All members must be stopped. */
+  void clearLog() {
+    log.clear();
   }
 
   /** Returns the winner of the latest election, which may have failed since. */

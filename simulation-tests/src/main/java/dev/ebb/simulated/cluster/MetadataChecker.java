@@ -5,6 +5,7 @@ import static dev.ebb.simulated.cluster.Checks.require;
 import dev.ebb.cluster.io.ObjectRange;
 import dev.ebb.cluster.metadata.LogRange;
 import dev.ebb.cluster.metadata.Ownership;
+import dev.ebb.coordinator.history.MetadataStore;
 import dev.ebb.coordinator.state.ClusterState;
 import dev.ebb.simulation.SimulatedObjectStore;
 import dev.ebb.state.storage.Bundle;
@@ -46,6 +47,18 @@ final class MetadataChecker {
       for (LogRange range : record.ranges()) {
         require(state.getLog(range.writer()) != null, "%s refers to a deleted log", record);
       }
+    }
+  }
+
+  /** A recovery of the metadata would start from this state. */
+  void verifyUploadedState() {
+    byte[] object = objectStore.inspectObject(MetadataStore.NAME);
+    try {
+      if (object != null) {
+        verifyState(MetadataStore.decodeState(object));
+      }
+    } catch (IOException failure) {
+      throw new AssertionError("the uploaded metadata is unreadable", failure);
     }
   }
 

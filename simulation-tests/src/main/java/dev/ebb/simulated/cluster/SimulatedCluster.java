@@ -9,6 +9,7 @@ import dev.ebb.cluster.metadata.Deployment;
 import dev.ebb.coordinator.ClusterStatus;
 import dev.ebb.coordinator.Coordinator;
 import dev.ebb.coordinator.OperatorRequest;
+import dev.ebb.coordinator.history.RecoveryReport;
 import dev.ebb.coordinator.state.ClusterState;
 import dev.ebb.deploy.ContentStore;
 import dev.ebb.deploy.LayoutComparison;
@@ -46,6 +47,7 @@ public final class SimulatedCluster {
   private final ConsensusGroup consensusGroup;
   private final SimulatedJars jars;
   private final ClusterSeed seed;
+  private Deployment lastDeployment;
   private Duration blockedTime = Duration.ZERO;
   private final List<SimulatedNode> nodes = new ArrayList<>();
 
@@ -68,6 +70,7 @@ public final class SimulatedCluster {
     consensusGroup = new ConsensusGroup(simulation, loop, this::listCoordinatorAddresses);
     this.jars = jars;
     this.seed = seed;
+    lastDeployment = seed.deployment();
     int firstWorker = config.areCoordinatorsWorkers() ? 0 : config.coordinatorCount();
     for (int index = 0; index < firstWorker + config.workerCount(); index++) {
       nodes.add(
@@ -79,7 +82,12 @@ public final class SimulatedCluster {
     }
     nodes.forEach(SimulatedNode::start);
     checker = new MetadataChecker(simulation.getObjectStore());
-    loop.schedulePeriodically(MetadataChecker.PERIOD, () -> checker.verifyState(readMetadata()));
+    loop.schedulePeriodically(
+        MetadataChecker.PERIOD,
+        () -> {
+          checker.verifyState(readMetadata());
+          checker.verifyUploadedState();
+        });
     waitForStatus("the cluster starts", ClusterStatus::isReady);
   }
 
@@ -176,6 +184,28 @@ public final class SimulatedCluster {
     simulation.await(Objects.requireNonNull(getLeader().getCoordinator()).submit(request));
   }
 
+  /** Loses the Raft log. All coordinators must be stopped. */
+  public void loseMetadata() {
+    lastDeployment = getDeployment();
+    consensusGroup.clearLog();
+  }
+
+  /** Does what {@code ebb recover} does. */
+  public RecoveryReport recoverMetadata(boolean acceptsLoss) {
+    var results = new ArrayList<RecoveryReport>();
+    waitUntil(
+        "the recovery of the metadata ends",
+        () -> {
+          Coordinator leader = getLeader().getCoordinator();
+          if (leader != null && results.isEmpty()) {
+            loop.whenComplete(leader.recoverMetadata(acceptsLoss), results::add, _ -> {});
+          }
+          results.removeIf(report -> report.state() == RecoveryReport.State.RUNNING);
+          return !results.isEmpty();
+        });
+    return results.getFirst();
+  }
+
   /** Blocks the worker whose user code calls it. */
   public void blockRunningWorker(Duration duration) {
     Duration earlierBlockedTime = blockedTime;
@@ -255,7 +285,7 @@ public final class SimulatedCluster {
   }
 
   private Deployment getDeployment() {
-    return Objects.requireNonNullElse(readMetadata().getDeployment(), seed.deployment());
+    return Objects.requireNonNullElse(readMetadata().getDeployment(), lastDeployment);
   }
 
   /** Leaves out the time that the workload has spent in slow calls that returned. */

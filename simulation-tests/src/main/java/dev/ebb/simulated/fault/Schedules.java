@@ -4,9 +4,12 @@ import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.control.ControlMessage;
 import dev.ebb.cluster.metadata.Command;
 import dev.ebb.coordinator.ClusterStatus;
+import dev.ebb.coordinator.history.RecoveryReport;
 import dev.ebb.simulated.client.SimulatedClient;
+import dev.ebb.simulated.cluster.Checks;
 import dev.ebb.simulated.cluster.SimulatedCluster;
 import dev.ebb.simulated.cluster.SimulatedNode;
+import dev.ebb.simulation.SimulatedObjectStore;
 import dev.ebb.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -39,6 +42,7 @@ public final class Schedules {
     IDLE_TASKS(1),
     PERMANENT_NODE_FAILURE(1),
     GRAY_FAILURE(2),
+    METADATA_LOSS(2),
     COORDINATOR_OUTAGE(1);
 
     private final int weight;
@@ -90,6 +94,7 @@ public final class Schedules {
       case PAUSED_OWNER -> pauseOwner();
       case STALE_DISK_DURING_FAILOVER -> restoreStaleDisk();
       case FAULTS_DURING_RECOVERY -> interruptRecovery();
+      case METADATA_LOSS -> loseMetadata();
       case POWER_LOSS -> cutAllPower();
       case IDLE_TASKS -> progress.verifyTruncationWithIdleTasks();
       case PERMANENT_NODE_FAILURE -> progress.verifyProgressWithoutNode();
@@ -116,6 +121,47 @@ public final class Schedules {
     }
     failAtRecoveryMessages();
     return true;
+  }
+
+  /**
+   * All Raft logs are lost after moves, failovers and checkpoints, which the last upload may lack.
+   */
+  private void loseMetadata() {
+    faults.repairAll();
+    // With two damaged log disks, a recovery could not prove that it is complete.
+    if (!cluster.tryWaitUntil(() -> !damage.affectsLog(), Duration.ofSeconds(30))) {
+      return;
+    }
+    SimulatedObjectStore store = simulation.getObjectStore();
+    store.setFailingConditionalWrites(random.nextInt(4) > 0);
+    for (int count = random.nextInt(4); count >= 0; count--) {
+      if (random.nextBoolean()) {
+        chooser.changeWorkerCount();
+      } else {
+        faults.crashNode(chooser.chooseOwner(), chooser.drawDuration(100, 6000));
+      }
+      simulation.runFor(chooser.drawDuration(100, 12_000));
+    }
+    boolean losesAllPower = random.nextInt(3) == 0;
+    cluster
+        .listNodes(node -> node.isCoordinator() || losesAllPower)
+        .forEach(node -> faults.crashNode(node, chooser.drawDuration(200, 4000)));
+    cluster.loseMetadata();
+    store.setFailingConditionalWrites(false);
+    if (random.nextBoolean()) {
+      cluster
+          .getLoop()
+          .schedule(
+              chooser.drawDuration(5000, 10_000),
+              () -> {
+                if (cluster.readMetadata().getRecovery().isPending()) {
+                  faults.crashNode(cluster.getLeader(), chooser.drawDuration(100, 3000));
+                }
+              });
+    }
+    RecoveryReport report = cluster.recoverMetadata(/* acceptsLoss= */ false);
+    Checks.require(
+        report.losses().isEmpty(), "the recovery reports the losses %s", report.losses());
   }
 
   private void injectRandomFaults() {

@@ -1,0 +1,87 @@
+package dev.ebb.coordinator.history;
+
+import dev.ebb.cluster.Incarnation;
+import dev.ebb.cluster.NodeId;
+import dev.ebb.cluster.TaskId;
+import dev.ebb.cluster.metadata.LogMetadata;
+import dev.ebb.cluster.metadata.LogRange;
+import dev.ebb.cluster.metadata.Ownership;
+import dev.ebb.cluster.metadata.RecoveryStep;
+import dev.ebb.coordinator.state.ClusterState;
+import dev.ebb.coordinator.state.RecoveryProgress;
+import dev.ebb.log.Placement;
+import dev.ebb.log.recovery.LogInventory;
+import dev.ebb.log.recovery.RebuiltLog;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Decides for each log from before a recovery whether its surviving segments are all of it. */
+final class LogAssessment {
+
+  private final ClusterState state;
+  private final RecoveryProgress progress;
+  private final LogInventory inventory;
+  private final Map<Incarnation, Long> reportedEnds = new LinkedHashMap<>();
+  private final List<LogMetadata> logs = new ArrayList<>();
+
+  /** Those that do not respond, or whose disks are old or empty. */
+  private final Set<NodeId> lostNodes = new TreeSet<>();
+
+  LogAssessment(ClusterState state, RecoveryProgress progress, LogInventory inventory) {
+    this.state = state;
+    this.progress = progress;
+    this.inventory = inventory;
+    progress.logEnds().forEach(end -> reportedEnds.put(end.writer(), end.endIndex()));
+    progress.writers().forEach(writer -> logs.add(Objects.requireNonNull(state.getLog(writer))));
+    Stream.concat(inventory.listWriters().stream(), reportedEnds.keySet().stream())
+        .distinct()
+        .filter(writer -> state.getLog(writer) == null)
+        .forEach(writer -> logs.add(new LogMetadata(writer, 0, 0, LogRange.OPEN, 0, List.of())));
+    progress.nodes().stream().filter(node -> !inventory.hasResponse(node)).forEach(lostNodes::add);
+    logs.forEach(log -> lostNodes.addAll(inventory.listLostReplicas(log)));
+  }
+
+  List<NodeId> listSilentNodes() {
+    return lostNodes.stream().filter(node -> !inventory.hasResponse(node)).toList();
+  }
+
+  List<RecoveryStep.AdoptLog> listAdoptions() {
+    return logs.stream().map(this::createAdoption).toList();
+  }
+
+  private RecoveryStep.AdoptLog createAdoption(LogMetadata outdated) {
+    Incarnation writer = outdated.writer();
+    RebuiltLog rebuilt = inventory.rebuildLog(outdated, reportedEnds.getOrDefault(writer, 0L));
+    boolean isEndKnown = outdated.isSealed() || reportedEnds.containsKey(writer);
+    String loss = null;
+    // An unknown log with gaps may be what its deletion has left so far.
+    if (!rebuilt.missingExtents().isEmpty()
+        && (isEndKnown || progress.writers().contains(writer))) {
+      loss =
+          rebuilt.missingExtents().stream()
+              .map(gap -> gap.startIndex() + " to " + (gap.endIndex() - 1))
+              .collect(
+                  Collectors.joining(
+                      ", ",
+                      "lacks the acknowledged entries ",
+                      isEndKnown ? "" : ", and maybe later ones"));
+    } else if (!isEndKnown && lostNodes.size() >= Placement.MIN_REPLICA_COUNT) {
+      loss = "may lack its last entries, if only " + lostNodes + " had them";
+    }
+    return new RecoveryStep.AdoptLog(
+        rebuilt.log(), loss == null ? null : describeLoss(writer, loss));
+  }
+
+  private String describeLoss(Incarnation writer, String loss) {
+    List<TaskId> tasks =
+        state.getOwnerships().listReplayingTasks(writer).stream().map(Ownership::task).toList();
+    return "the log of %s %s; at the snapshot it had the tasks %s".formatted(writer, loss, tasks);
+  }
+}

@@ -1,0 +1,34 @@
+# Recovering the metadata without coordinators
+
+**Problem.** Without one current Raft log, intact checkpoints and logs were useless: [the loss was detected](lost-metadata.md), and nothing served.
+An earlier note concluded that no exact recovery exists. That holds for consumer offsets, but not for records.
+
+The positions also cost a PUT and a DELETE of a new key each second, which leaves a delete marker in a versioned bucket.
+
+## Options
+
+Only the last was built.
+
+| Option | Verdict |
+|---|---|
+| Resume from a snapshot, and accept the rest as lost | Loses acknowledged records whenever a task has moved since, and cannot say whether one has. |
+| Upload before each change of owner | Puts a PUT into each migration's pause, and stops failovers during an outage of the store. |
+| Infer the owners from the block numbers in the logs | A seal can cut an unacknowledged block, whose number the successor reuses. Nothing says which is right. |
+| Keep the latest commands in the workers' memory | Fails if they restart too, and coordinators are usually workers. |
+| Log each changed ownership record with the owner's next entry | Chosen. It is durable exactly when a record depends on it, and adds no sync. |
+
+Checkpoint commits and deploys travel the same way, since a changelog omits records that only a later checkpoint has.
+
+## What a recovery can prove
+
+A first guess was that a writer's own disk lists all its segments. It does not: one spare leaves out the writer's node.
+With two lost nodes, a segment can therefore be invisible. A writer that still runs reports its log's end when the recovery fences it,
+which decides the question. For the others the command says that entries may be missing, and needs `--accept-loss`.
+
+A first version took its base from the snapshot even if that was of an unfinished recovery. A second loss then ignored all logged records
+of the first history. Reading found it, and `MetadataRecoveryTest` now has that case.
+
+## Cost
+
+Checkpoints and segments are deleted one upload and one heartbeat later. A leader that cannot reach the store now keeps all logs from shrinking,
+so it hands over after 30 s if the workers still upload. The snapshot's cost on a large cluster was not measured.

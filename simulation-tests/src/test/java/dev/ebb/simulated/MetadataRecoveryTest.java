@@ -1,0 +1,128 @@
+package dev.ebb.simulated;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ebb.api.Message;
+import dev.ebb.api.Stream;
+import dev.ebb.coordinator.ClusterStatus;
+import dev.ebb.coordinator.history.RecoveryReport;
+import dev.ebb.simulated.client.SimulatedClient;
+import dev.ebb.simulated.cluster.ClusterConfig;
+import dev.ebb.simulated.cluster.SimulatedCluster;
+import dev.ebb.simulated.cluster.SimulatedNode;
+import dev.ebb.simulated.workload.Event;
+import dev.ebb.simulated.workload.HashChainWorkload;
+import dev.ebb.simulated.workload.Workload;
+import dev.ebb.simulation.Machine;
+import dev.ebb.simulation.Simulation;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** All coordinators lose all their disks, and with them their log replicas. */
+class MetadataRecoveryTest {
+  private final Simulation simulation = new Simulation(1);
+  private SimulatedCluster cluster;
+  private SimulatedClient client;
+  private boolean isLossAccepted;
+
+  @ParameterizedTest
+  @CsvSource({"3, false", "5, false", "5, true"})
+  void recoversEveryRecordFromTheLogsOfRunningWorkers(int finalWorkerCount, boolean isLostTwice) {
+    startCluster(/* areCoordinatorsWorkers= */ false, 5);
+    simulation.getObjectStore().setFailingConditionalWrites(true);
+    cluster.scale(4);
+    simulation.runFor(Duration.ofSeconds(15));
+    cluster.scale(finalWorkerCount);
+    simulation.runFor(Duration.ofSeconds(20));
+    assertThat(cluster.findStatus().orElseThrow().waits())
+        .anyMatch(wait -> wait.contains("upload the metadata"));
+    loseCoordinators();
+    if (isLostTwice) {
+      cluster.waitUntil(
+          "the snapshot is installed",
+          () -> {
+            Optional.ofNullable(cluster.getLeader().getCoordinator())
+                .ifPresent(leader -> leader.recoverMetadata(/* acceptsLoss= */ false));
+            return cluster.readMetadata().getRecovery().isPending();
+          });
+      loseCoordinators();
+    }
+
+    RecoveryReport report = cluster.recoverMetadata(/* acceptsLoss= */ false);
+
+    assertThat(report.losses()).isEmpty();
+    simulation.runFor(Duration.ofSeconds(15));
+    client.setActiveKeyCount(0);
+    cluster.waitUntil("all events are acknowledged", client::isFullyAcknowledged);
+    cluster.waitUntil("all outputs arrive", client::isComplete);
+    cluster.waitUntil("all outputs can be read again", client.startConsumers());
+  }
+
+  @Test
+  void namesTheMissingEntriesAndRunsNoTaskUntilTheirLossIsAccepted() {
+    startCluster(/* areCoordinatorsWorkers= */ true, 3);
+    client.setActiveKeyCount(0);
+    cluster.waitUntil("all outputs arrive", client::isComplete);
+    loseCoordinators();
+
+    RecoveryReport report = cluster.recoverMetadata(/* acceptsLoss= */ false);
+
+    assertThat(report.state()).isEqualTo(RecoveryReport.State.NEEDS_ACCEPTANCE);
+    assertThat(report.losses())
+        .hasSize(3)
+        .allMatch(loss -> loss.matches(".*lacks the acknowledged entries \\d+ to \\d+.*task-.*"));
+    simulation.runFor(Duration.ofSeconds(30));
+    assertThat(cluster.findStatus().orElseThrow().tasks().running()).isZero();
+
+    isLossAccepted = true;
+    client.allowRestoreJump();
+    assertThat(cluster.recoverMetadata(/* acceptsLoss= */ true).losses())
+        .isEqualTo(report.losses());
+    cluster.waitForStatus("all tasks run", ClusterStatus::isReady);
+  }
+
+  private void startCluster(boolean areCoordinatorsWorkers, int workerCount) {
+    var hashChain = new HashChainWorkload();
+    var workload =
+        new Workload() {
+          @Override
+          public void defineStages(Stream<Event> events) {
+            hashChain.defineStages(events);
+          }
+
+          @Override
+          public void verifyOutput(String topic, Message message) {
+
+            if (!isLossAccepted) {
+              hashChain.verifyOutput(topic, message);
+            }
+          }
+
+          @Override
+          public boolean isComplete(int[] sentCounts) {
+            return hashChain.isComplete(sentCounts);
+          }
+        };
+    var config =
+        new ClusterConfig(3, areCoordinatorsWorkers, workerCount, 6, true, 1 << 20, 3, 1, 1);
+    cluster = new SimulatedCluster(simulation, config, workload.createPipeline());
+    client = new SimulatedClient(cluster, workload);
+    simulation.runFor(Duration.ofSeconds(9));
+  }
+
+  private void loseCoordinators() {
+    List<SimulatedNode> coordinators = cluster.listNodes(SimulatedNode::isCoordinator);
+    for (SimulatedNode node : coordinators) {
+      node.stop(Machine::crash);
+      node.getMachine().wipeDisks();
+    }
+    cluster.loseMetadata();
+    simulation.getObjectStore().setFailingConditionalWrites(false);
+    simulation.runFor(Duration.ofSeconds(5));
+    coordinators.forEach(SimulatedNode::start);
+  }
+}
