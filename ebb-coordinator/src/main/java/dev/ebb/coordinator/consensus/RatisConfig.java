@@ -6,6 +6,7 @@ import dev.ebb.cluster.control.CoordinatorList;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.RaftConfigKeys;
@@ -69,8 +70,11 @@ public record RatisConfig(
         .getOrDefault(toNodeId(peer.getId()), Address.parse(peer.getAddress()));
   }
 
-  RaftGroup createGroup() {
-    return RaftGroup.valueOf(GROUP_ID, toPeers(coordinators.getAddresses()));
+  /** Ratis needs the node in its initial group, also if the leader's list lacks it so far. */
+  RaftGroup createGroup(Address ownAddress) {
+    SortedMap<NodeId, Address> members = coordinators.getAddresses();
+    members.putIfAbsent(self, ownAddress);
+    return RaftGroup.valueOf(GROUP_ID, toPeers(members));
   }
 
   RaftProperties createProperties() {

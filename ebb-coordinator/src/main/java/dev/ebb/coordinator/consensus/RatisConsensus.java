@@ -228,7 +228,7 @@ public final class RatisConsensus implements Consensus {
   private RatisServer startServer(Replica replica) throws IOException {
     var stateMachine =
         new RatisStateMachine(loop, replica, witness, () -> loop.execute(this::publishRole));
-    return new RatisServer(config, stateMachine, witness, this::createRpc);
+    return new RatisServer(config, network.getAddress(), stateMachine, witness, this::createRpc);
   }
 
   private NetworkRaftRpc createRpc(RaftServer raft) {

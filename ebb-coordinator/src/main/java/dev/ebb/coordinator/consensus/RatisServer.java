@@ -49,6 +49,7 @@ final class RatisServer {
   /** Starts Ratis from its files, and blocks for that. It takes part once its floor is set. */
   RatisServer(
       RatisConfig config,
+      Address address,
       RatisStateMachine stateMachine,
       LocalWitness witness,
       Function<RaftServer, RaftServerRpc> rpcFactory)
@@ -67,7 +68,7 @@ final class RatisServer {
         RaftServer.newBuilder()
             .setThreadGroup(threadGroup)
             .setServerId(RatisConfig.toPeerId(config.self()))
-            .setGroup(config.createGroup())
+            .setGroup(config.createGroup(address))
             .setProperties(config.createProperties())
             .setParameters(
                 GuardedTransport.createParameters(floor, this::recordPosition, rpcFactory))

@@ -72,7 +72,11 @@ final class RatisGroup implements AutoCloseable {
   }
 
   void startPeer(NodeId node) throws IOException {
-    var peer = new Peer(node);
+    startPeer(node, addresses);
+  }
+
+  void startPeer(NodeId node, Map<NodeId, Address> coordinators) throws IOException {
+    var peer = new Peer(node, coordinators);
     peers.put(node, peer);
     peer.consensus.start(peer).join();
   }
@@ -139,7 +143,7 @@ final class RatisGroup implements AutoCloseable {
     volatile long restoredCount;
     volatile boolean isLeader;
 
-    Peer(NodeId node) throws IOException {
+    Peer(NodeId node, Map<NodeId, Address> coordinators) throws IOException {
       this.node = node;
       loop = new NettyEventLoop(node.toString(), failures::add);
       consensus =
@@ -148,7 +152,7 @@ final class RatisGroup implements AutoCloseable {
               new NettyNetwork(loop, addresses.get(node), HOST, NodeCredentials.NONE),
               new RatisConfig(
                   node,
-                  new CoordinatorList(addresses),
+                  new CoordinatorList(coordinators),
                   getDirectory(node),
                   getMemoryDirectory(node),
                   SNAPSHOT_INTERVAL_ENTRIES),

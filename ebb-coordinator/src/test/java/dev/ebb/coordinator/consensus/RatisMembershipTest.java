@@ -83,8 +83,10 @@ class RatisMembershipTest {
   }
 
   private void addMember() throws IOException {
+    // A node can hear the leader's list before it starts Raft.
+    Map<NodeId, Address> announced = Map.copyOf(group.addresses);
     NodeId node = group.allocateNode();
-    group.startPeer(node);
+    group.startPeer(node, announced);
     changeMembers(members -> members.put(node, group.addresses.get(node)));
   }
 
