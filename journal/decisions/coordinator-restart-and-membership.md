@@ -30,6 +30,8 @@ A new node joins first and is added by a command, so Ratis catches it up before 
   list that it was accepted with, and only a new or edited one is checked.
 - Addresses cannot come from Raft's configuration alone, since a stopped cluster can be moved to other ports.
 - A probe asks the members of the most current log among its answers. Its own list is as old as its disk.
+- The first campaign with replacements (seed 381641) failed: a new node heard the leader's list before it started Ratis, which refuses a group
+  without its own server. The tests in one process had always given it the full list.
 
 ## Ratis 3.3.1
 

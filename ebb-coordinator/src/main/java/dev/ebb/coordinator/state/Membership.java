@@ -97,9 +97,7 @@ public final class Membership {
     return members.values().stream()
         .filter(
             member ->
-                member.status() != Status.FENCED
-                    || member.descriptor().isCoordinator()
-                    || allocatedNodes.contains(member.getNodeId()))
+                member.status() != Status.FENCED || allocatedNodes.contains(member.getNodeId()))
         .map(Member::getNodeId)
         .toList();
   }
