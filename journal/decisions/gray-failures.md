@@ -39,6 +39,8 @@ A quarantine lives in the leader's memory. That needs no stored format, and an e
 - **The first threshold was too short for a 2 s cut.** I assumed 500 ms of stall before the first probe, but a frame may already
   have waited 200 ms for its delayed ack. The verdict now comes after 2.25 s, not 2 s.
 - **The first simulated delays looked too good,** from 1.0 s. They began at the first stage, and so missed the wait at ingress.
+- **One protocol reported no stalls.** Seed 38201898, the only failure among 2,000, stalled for good. Relays took the handoffs around a cut link,
+  but table flushes went directly. They and forwarded batches now start probes too.
 - **A fenced worker kept serving its last metadata.** That was harmless while it joined again within milliseconds.
 
 The new messages changed the simulation's random draws, which exposed two older faults. Both also occur without this change:

@@ -17,6 +17,7 @@ import dev.ebb.simulated.cluster.SimulatedNode;
 import dev.ebb.simulated.fault.Faults;
 import dev.ebb.simulated.workload.Event;
 import dev.ebb.simulated.workload.HashChainWorkload;
+import dev.ebb.simulated.workload.TableWorkload;
 import dev.ebb.simulated.workload.Workload;
 import dev.ebb.simulation.Machine;
 import dev.ebb.simulation.Simulation;
@@ -92,6 +93,23 @@ class GrayFailureTest {
     assertThat(cluster.getLeader()).isNotEqualTo(leader);
     assertThat(listMembers()).containsAll(workers);
     verifyRepair();
+  }
+
+  /** Relays take the handoffs around this link, so only the table's flushes use it. */
+  @Test
+  void detectsABrokenLinkByTheFlushesOfATable() {
+    var tables = new TableWorkload(/* isChainingEnabled= */ true);
+    var config =
+        new ClusterConfig(1, false, 4, 8, true, 1 << 20, 4, 1, /* relayThresholdScale= */ 0);
+    cluster = new SimulatedCluster(simulation, config, tables.createPipeline());
+    client = new SimulatedClient(cluster, tables);
+    simulation.runFor(Duration.ofSeconds(2));
+
+    new Faults(cluster).partitionNode(getNode(2), List.of(getNode(5)), FOREVER);
+    simulation.runFor(MAX_DELAY);
+
+    assertThat(listFencedNodes()).containsExactly(getNode(5));
+    verifyOutputs();
   }
 
   @Test

@@ -1,8 +1,10 @@
 package dev.ebb.gateway.rpc;
 
 import dev.ebb.cluster.Address;
+import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.control.ControlPlane;
+import dev.ebb.cluster.control.StallTimers;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.Network;
 import dev.ebb.gateway.handler.RemotePartitions;
@@ -21,12 +23,14 @@ public final class RelayedPartitions implements RemotePartitions {
   private final EventLoop loop;
   private final ControlPlane control;
   private final WorkerConnections connections;
+  private final StallTimers stallTimers;
   private final Map<NodeId, OutputReader> outputReaders = new HashMap<>();
 
   public RelayedPartitions(EventLoop loop, Network network, ControlPlane control) {
     this.loop = loop;
     this.control = control;
     connections = new WorkerConnections(loop, network);
+    stallTimers = new StallTimers(loop, control);
   }
 
   @Override
@@ -36,13 +40,18 @@ public final class RelayedPartitions implements RemotePartitions {
       int partition,
       ProducerBatch batch,
       Consumer<ProduceResult> callback) {
+    Incarnation peer = Objects.requireNonNull(control.getMember(worker)).getIncarnation();
+    stallTimers.recordRequest(peer);
     loop.whenSucceeded(
         sendRequest(worker, new RpcMessage.Produce(topic.name(), partition, batch)),
-        answer ->
-            callback.accept(
-                answer instanceof RpcMessage.Produced(ProduceResult result)
-                    ? result
-                    : new ProduceResult.NotLeader()));
+        answer -> {
+          if (answer instanceof RpcMessage.Produced(ProduceResult result)) {
+            stallTimers.recordAnswer(peer);
+            callback.accept(result);
+          } else {
+            callback.accept(new ProduceResult.NotLeader());
+          }
+        });
   }
 
   @Override

@@ -5,6 +5,7 @@ import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.control.ControlPlane;
 import dev.ebb.cluster.control.Route;
+import dev.ebb.cluster.control.StallTimers;
 import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.Connection;
 import dev.ebb.cluster.io.EventLoop;
@@ -37,6 +38,7 @@ public final class FlushTransport implements AutoCloseable {
   private final Function<TaskId, @Nullable Task> tasks;
   private final Map<Incarnation, Connection<FlushMessage>> connections = new LinkedHashMap<>();
   private final Set<Connection<FlushMessage>> answeredConnections = new HashSet<>();
+  private final StallTimers stallTimers;
   private final Cancellable listener;
 
   public FlushTransport(
@@ -48,6 +50,7 @@ public final class FlushTransport implements AutoCloseable {
     this.network = network;
     this.control = control;
     this.tasks = tasks;
+    stallTimers = new StallTimers(loop, control);
     listener = network.listen(PROTOCOL, loop, this::handleMessage);
   }
 
@@ -56,6 +59,7 @@ public final class FlushTransport implements AutoCloseable {
     Route route = control.getRoute(request.target());
     Member owner = route == null ? null : control.findLiveMember(route.owner());
     if (owner != null) {
+      stallTimers.recordRequest(owner.getIncarnation());
       openConnection(owner).send(new FlushMessage(request, /* isAnswer= */ false));
     }
   }
@@ -70,7 +74,14 @@ public final class FlushTransport implements AutoCloseable {
     Connection<FlushMessage> connection = connections.get(peer.getIncarnation());
     if (connection == null || !connection.isOpen()) {
       connection =
-          network.connect(peer.descriptor().address(), PROTOCOL, loop, this::handleMessage);
+          network.connect(
+              peer.descriptor().address(),
+              PROTOCOL,
+              loop,
+              (source, message) -> {
+                stallTimers.recordAnswer(peer.getIncarnation());
+                handleMessage(source, message);
+              });
       connections.put(peer.getIncarnation(), connection);
       closeWhenIdle(peer.getIncarnation(), connection);
     }
