@@ -63,7 +63,7 @@ class FormUpgradeIT {
       delimiter = '|',
       value = {
         "private int hidden; | cannot be restored",
-        "public java.util.Collection<String> tags; | cannot be restored",
+        "public java.util.Collection<String> tags; | declare a List or a Set",
         "public Iterable<String> tags; | cannot be restored",
         "@JsonFormat(pattern = \"yyyy-MM-dd HH\") public java.time.LocalDateTime time; | cannot be"
             + " restored",

@@ -20,7 +20,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 
 /** Finds the code whose meaning changes with the end of the {@link LegacyForm}. */
 final class FormHazards {
@@ -59,7 +58,7 @@ final class FormHazards {
                         + " cannot be restored from the JSON in which earlier"
                         + " releases stored it, so it may not find its state; make the fields that"
                         + " JSON omits transient, truncate a time as its pattern does,"
-                        + " and declare a Collection as a Set or a List"));
+                        + " and declare an Iterable as a Set or a List"));
           }
         });
     ByteArrayCalls.findCaller(ClassScanner.readClasses(jar))
@@ -80,7 +79,7 @@ final class FormHazards {
       return false;
     }
     Codec<K> codec = KeyCodecs.toCanonical(declared);
-    return hasUntypedCollection(codec)
+    return hasIterableField(codec)
         || LegacySamples.generateValues(codec, SAMPLE_COUNT)
             .anyMatch(
                 key -> {
@@ -92,19 +91,14 @@ final class FormHazards {
   }
 
   /** JSON does not show whether such a field has held a list or a set. */
-  private static boolean hasUntypedCollection(Codec<?> codec) {
-    return Stream.concat(
-            codec.getSchema().streamParts(), LegacyForm.call(codec::getSchema).streamParts())
+  private static boolean hasIterableField(Codec<?> codec) {
+    return LegacyForm.call(codec::getSchema)
+        .streamParts()
         .anyMatch(
             part ->
-                switch (part) {
-                  case Schema.ObjectOf(String containerName, _) ->
-                      containerName.equals("Collection");
-                  case Schema.Document(DocumentOutline outline) ->
-                      outline.getParts().stream()
-                          .anyMatch(field -> field.type().endsWith("Iterable"));
-                  default -> false;
-                });
+                part instanceof Schema.Document(DocumentOutline outline)
+                    && outline.getParts().stream()
+                        .anyMatch(field -> field.type().endsWith("Iterable")));
   }
 
   private static <K> K copyKey(Codec<K> codec, K key) {
