@@ -44,7 +44,7 @@ class ObjectStoreFaultTest {
           simulation, new ClusterConfig(1, false, 4, 3, true, 1 << 20), workload.createPipeline());
   private final SimulatedClient client = new SimulatedClient(cluster, workload);
 
-  /** Single seeds reach 32 to 61 MB, so the limit applies to the mean of several. */
+  /** Single seeds reach 32 to 68 MB, since a batch is admitted whole. */
   @Test
   void slowStoreLimitsTheGrowthOfTheState() {
     var stateBytes = new LongSummaryStatistics();
@@ -62,6 +62,7 @@ class ObjectStoreFaultTest {
     // The store has taken 24 MB, merges included, and the client has offered 120 MB.
     assertThat(stateBytes.getMin()).isGreaterThanOrEqualTo(12_000_000);
     assertThat(stateBytes.getAverage()).isLessThanOrEqualTo(55_000_000);
+    assertThat(stateBytes.getMax()).isLessThanOrEqualTo(68_000_000);
   }
 
   @Test

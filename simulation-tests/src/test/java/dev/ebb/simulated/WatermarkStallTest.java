@@ -216,6 +216,13 @@ class WatermarkStallTest {
     simulation.runFor(Duration.ofMinutes(5).plusSeconds(10));
 
     assertThat(consumer.listReceived("results", 0)).hasSize(resultCount);
+
+    cluster.listNodes(_ -> true).forEach(SimulatedNode::start);
+    cluster.waitForStatus("all tasks run", ClusterStatus::isReady);
+    cluster.waitUntil(
+        "windows close",
+        () -> consumer.listReceived("results", 0).size() > resultCount + KEY_COUNT);
+    assertThat(consumer.listReceived("late", 0)).isEmpty();
   }
 
   @Test

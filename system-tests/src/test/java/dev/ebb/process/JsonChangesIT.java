@@ -83,6 +83,8 @@ class JsonChangesIT {
           HANDOFF | record T(N n) {} record N(int a) {} | record T(N n) {} record N(int b) {} | LOSSY | the handoff from stage 'parse' | LOSSY | the handoff from stage 'parse'
           STATE | record T(N n) {} record N(int a) {} | record T(N n) {} record N(@JsonAlias("a") int b) {} | COMPATIBLE | | COMPATIBLE |
           STATE | record T(N n) {} record N(int b, T t) {} | record T(N n) {} record N(T t, long b, String c) {} | COMPATIBLE | | COMPATIBLE | from int to long
+          STATE | record T(N n) {} record N(int a, int b, T t) {} | record T(N n) {} record N(T t, long b) {} | COMPATIBLE | | COMPATIBLE | field N.a is removed
+          STATE | record T(N n) {} record N(int a, int b, T t) {} | record T(N n) {} record N(T t, long b, String c) {} | LOSSY | a is replaced by c | LOSSY | a is replaced by c
           STATE | record T(List<String> a) {} | record T(List<Long> a) {} | LOSSY | from list of String to list of long | INCOMPATIBLE | from string to long
           STATE | record T(E e) {} enum E {A, B} | record T(E e) {} enum E {A} | LOSSY | variant e.B is removed | LOSSY | variant E.B is removed
           STATE | @JsonTypeInfo(use = JsonTypeInfo.Id.NAME) sealed interface T {} record S(int a) implements T {} \
