@@ -63,6 +63,7 @@ row, a cluster of `fe88af28` costs about 5% more than the release, with or witho
 - `GeneratedClassesTest` found two bugs in its first runs. A reference to a plain class's schema skipped the object's header, and an `EnumSet` in an
   `Object` field had other bytes after a round trip. It also showed that `TestDriver` reported losses for arrays within containers.
   Seed 2 found a third: a queue has an identity hash code, so a decoded `HashSet` of queues had another order in each JVM.
+  Seed 6 found a fourth: within an untyped value, a generic class's `EnumSet` came back as a `TreeSet`.
 
 ## Costs
 

@@ -3,6 +3,7 @@ package dev.ebb.testkit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.annotation.JsonAlias;
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.ebb.api.Format;
 import dev.ebb.api.Message;
@@ -28,6 +29,7 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -196,6 +198,25 @@ class ReplayConversionTest {
 
     assertThat(replayRecord(Revision.LATEST, task.deadLetters.getFirst(), codec).outputs)
         .containsExactly("Names[names=[a]]");
+  }
+
+  @Test
+  void runsStoredVersionWhoseHandoffHasNoBinaryForm() {
+    record Task(@JsonIgnore @Nullable Runnable action) {}
+    var pipeline = new Pipeline();
+    pipeline
+        .readFrom("in")
+        .map("parse", _ -> new Task(null), Json.createFormat(Task.class))
+        .startNewChain()
+        .sinkTo("out", _ -> Format.TEXT.toMessage(""));
+    var task =
+        new RecordingTask(
+            LegacyForm.call(() -> Topology.createFirst(pipeline.getStages(), true, 1)));
+
+    task.runBlock(
+        Revision.LATEST, executor -> executor.offerMessage(Format.TEXT.toMessage("input")));
+
+    assertThat(task.deadLetters).isEmpty();
   }
 
   @Test

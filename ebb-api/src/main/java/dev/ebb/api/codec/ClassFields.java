@@ -65,6 +65,20 @@ final class ClassFields {
             .allMatch(ClassFields::isJdkClass);
   }
 
+  /** Such a class has constants of its own type, and a method that selects one. */
+  private boolean isEnumLike() {
+    return !overridesHashCode(type)
+        && Arrays.stream(type.getDeclaredFields())
+            .anyMatch(field -> Modifier.isStatic(field.getModifiers()) && field.getType() == type)
+        && Arrays.stream(type.getDeclaredMethods())
+            .anyMatch(
+                method ->
+                    Modifier.isStatic(method.getModifiers())
+                        && method.getReturnType() == type
+                        && method.getParameterCount() == 1
+                        && method.getParameterTypes()[0] != type);
+  }
+
   private static boolean hasDefaultConstructor(Class<?> type) {
     return Arrays.stream(type.getDeclaredConstructors())
         .anyMatch(each -> each.getParameterCount() == 0);
@@ -91,6 +105,12 @@ final class ClassFields {
 
   /** Throws {@link UnsupportedTypeException} if a decoded instance would have a wrong field. */
   void checkDerivedFields(String path) {
+    if (isEnumLike()) {
+      throw new UnsupportedTypeException(
+          path,
+          type.getName() + " compares its constants by identity",
+          "make it an enum or a record");
+    }
 
     for (Field field : listInstanceFields(type)) {
       if (fields.contains(field)) {

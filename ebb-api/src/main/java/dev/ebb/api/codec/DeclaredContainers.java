@@ -1,5 +1,8 @@
 package dev.ebb.api.codec;
 
+import java.lang.reflect.Field;
+import java.lang.reflect.TypeVariable;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +20,13 @@ final class DeclaredContainers {
       return optional.map(content -> adaptValue(content, type.getArgument(0)));
     }
     Class<?> declared = type.rawClass();
+    if (value != null
+        && value.getClass() == declared
+        && !declared.isArray()
+        && !type.arguments().isEmpty()
+        && ClassFields.findProblem(declared).isEmpty()) {
+      return adaptGenericFields(value, type);
+    }
     if (value instanceof Map && Map.class.isAssignableFrom(declared)) {
       var map = (Map<Object, Object>) value;
       map.replaceAll((_, each) -> adaptValue(each, type.resolveJdkBase().getArgument(1)));
@@ -50,6 +60,23 @@ final class DeclaredContainers {
       ContainerContent.checkDeclaration(
           type.rawClass(), base.rawClass(), base.getArgument(0).rawClass(), path);
     }
+  }
+
+  /** Only the owner of {@code value} knows what its type variables stand for. */
+  private static Object adaptGenericFields(Object value, ResolvedType type) {
+    var fields = new ClassFields(type.rawClass(), _ -> false);
+    var parts = new ArrayList<@Nullable Object>();
+    for (Field field : fields.getFields()) {
+      Object part = ClassFields.readField(field, value);
+      parts.add(
+          field.getGenericType() instanceof TypeVariable
+              ? adaptValue(part, type.resolveField(field))
+              : part);
+      if (!type.rawClass().isRecord()) {
+        ClassFields.writeField(field, value, parts.getLast());
+      }
+    }
+    return type.rawClass().isRecord() ? fields.createInstance(parts.toArray()) : value;
   }
 
   private static Object createContainer(ResolvedType type) {

@@ -171,15 +171,36 @@ class FieldCodecsTest {
 
   @Test
   void keepsDeclaredContainersWithinUntypedValue() {
-    record Tally(EnumMap<Color, EnumSet<Color>> pairs, List<Stack<Long>> stacks) {}
+    record Tally(EnumMap<Color, EnumSet<Color>> pairs, List<Box<Stack<Long>>> stacks) {}
     var tally =
-        new Tally(new EnumMap<>(Map.of(Color.RED, EnumSet.of(Color.BLUE))), List.of(new Stack<>()));
+        new Tally(
+            new EnumMap<>(Map.of(Color.RED, EnumSet.of(Color.BLUE))),
+            List.of(new Box<>(new Stack<>())));
 
     var copy = (Tally) copyValue(Codecs.ofFields(Object.class), tally);
 
     assertThat(copy).isEqualTo(tally);
     assertThat(copy.pairs.get(Color.RED)).isInstanceOf(EnumSet.class);
-    assertThat(copy.stacks.getFirst()).isInstanceOf(Stack.class);
+    assertThat(copy.stacks.getFirst().value).isInstanceOf(Stack.class);
+  }
+
+  @Test
+  void rejectsClassWhoseConstantsHaveIdentity() {
+    assertThatThrownBy(Codecs.ofFields(Tier.class)::getSchema)
+        .hasMessageContaining("make it an enum");
+  }
+
+  static final class Tier {
+    static final Tier GOLD = new Tier();
+
+    static Tier fromName(String name) {
+      return Objects.requireNonNull(Map.of("gold", GOLD).get(name));
+    }
+
+    @Override
+    public String toString() {
+      return "gold";
+    }
   }
 
   @Test

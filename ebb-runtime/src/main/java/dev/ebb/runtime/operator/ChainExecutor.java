@@ -28,6 +28,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -119,7 +120,7 @@ public final class ChainExecutor {
       }
     }
     isSource = topology.getChain(chain.task).isSource();
-    prefix = isSource ? ParsePrefix.find(operators, topology.graph().getEdges()) : null;
+    prefix = isSource ? findPrefix(topology, operators) : null;
     replayer = new DeadLetterReplayer(chain, operatorsByStage, routers);
     chain.heldRecordReceiver = replayer::replayRecord;
     abandonedRecords = new AbandonedRecords(chain, operators);
@@ -315,6 +316,14 @@ public final class ChainExecutor {
   /** Returns null unless the chain starts with stages whose outputs can replace its inputs. */
   public @Nullable ParsePrefix findParsePrefix() {
     return prefix;
+  }
+
+  /** A stored version may have types that only its own form supports. */
+  private static @Nullable ParsePrefix findPrefix(Topology topology, Operator[] operators) {
+    return topology
+        .callInForm(
+            () -> Optional.ofNullable(ParsePrefix.find(operators, topology.graph().getEdges())))
+        .orElse(null);
   }
 
   /** Offers one recorded batch, to be drained by itself, and returns its number of records. */
