@@ -3,6 +3,7 @@ package dev.ebb.backup;
 import dev.ebb.api.KeyType;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Decoder;
+import dev.ebb.api.codec.Schema;
 import dev.ebb.cluster.metadata.Layout;
 import dev.ebb.runtime.graph.Topology;
 import dev.ebb.runtime.keyed.ShardSelector;
@@ -78,6 +79,23 @@ final class ChainKeys {
         .findFirst();
   }
 
+  /**
+   * A stored key lacks the order of its sets and maps, which its text form may show. Only a key
+   * that decodes to another old shard reveals that, so a single shard cannot.
+   */
+  void checkSplitOfSingleShard() throws IOException {
+    KeyType<Object> keyType = findKeyType();
+    if (keyType != null
+        && !isLossAllowed
+        && keyType.codec().getSchema().streamParts().anyMatch(ChainKeys::isUnordered)) {
+      throw new IOException(
+          ("the keys of the stages %s have a set or a map, and would lose their state if their text"
+               + " form shows its order; restore without --shards, or with --allow-loss if it does"
+               + " not")
+              .formatted(listKeyedStages()));
+    }
+  }
+
   void countLostEntry() {
     lostEntryCount++;
   }
@@ -97,6 +115,11 @@ final class ChainKeys {
               + "; restore without --shards, or drop them with --allow-loss");
     }
     LOG.warn("Dropping {}", loss);
+  }
+
+  private static boolean isUnordered(Schema schema) {
+    return schema instanceof Schema.MapOf
+        || (schema instanceof Schema.ObjectOf object && object.containerName().endsWith("Set"));
   }
 
   /** Includes the stages that a deploy has removed. */

@@ -70,6 +70,9 @@ final class ChainResharder {
   /** Writes the runs and the manifest of each new shard. */
   void writeShards(List<String> topics, OffsetTranslator offsets, RestoreAttempt attempt)
       throws IOException {
+    if (tasks.size() == 1 && shardCount > 1) {
+      keys.checkSplitOfSingleShard();
+    }
     for (DrainedTask old : tasks) {
       spillEntries(old);
       producers.addSnapshot(old.id().shard(), old.snapshot().producers());

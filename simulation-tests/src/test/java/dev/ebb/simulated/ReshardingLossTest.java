@@ -13,6 +13,8 @@ import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A change of the shard count keeps the state that no current code can read, or else fails. */
 class ReshardingLossTest extends RestoreFixture {
@@ -66,12 +68,14 @@ class ReshardingLossTest extends RestoreFixture {
     verifyCountsAfterRollback(KEY_COUNT / 2);
   }
 
-  @Test
-  void refusesKeysThatDecodeToAnotherTextForm() throws Exception {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void refusesKeysThatDecodeToAnotherTextForm(int shardCount) throws Exception {
     startCluster(
         createCountingPipeline(
             number -> new TaggedKey(new TreeSet<>(List.of(number, -1L, 64L))),
-            KeyType.of(Codecs.ofFields(TaggedKey.class), Object::toString)));
+            KeyType.of(Codecs.ofFields(TaggedKey.class), Object::toString)),
+        shardCount);
     sendNumbers(0, LongStream.range(0, KEY_COUNT));
     writeBackup();
 
