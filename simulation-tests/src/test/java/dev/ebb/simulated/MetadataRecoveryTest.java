@@ -37,9 +37,12 @@ class MetadataRecoveryTest {
     cluster.scale(4);
     simulation.runFor(Duration.ofSeconds(15));
     cluster.scale(finalWorkerCount);
-    simulation.runFor(Duration.ofSeconds(20));
-    assertThat(cluster.findStatus().orElseThrow().waits())
-        .anyMatch(wait -> wait.contains("upload the metadata"));
+    SimulatedNode firstLeader = cluster.getLeader();
+    cluster.waitForStatus(
+        "the failing upload is reported",
+        status -> status.waits().stream().anyMatch(wait -> wait.contains("upload the metadata")));
+    cluster.waitUntil("the leader hands over", () -> !cluster.getLeader().equals(firstLeader));
+    simulation.runFor(Duration.ofSeconds(5));
     loseCoordinators();
     if (isLostTwice) {
       cluster.waitUntil(
