@@ -25,7 +25,8 @@ class ServerTimestampsTest {
     for (long nowMs = STALL_START_MS + 1000; nowMs <= STALL_START_MS + 20_000; nowMs += 1000) {
       tracker.advanceTime(nowMs);
       tracker.applyStall(
-          new IngressStall(IngressStall.Kind.BACKPRESSURE, nowMs - 1000, 0, List.of(PRODUCER_ID), List.of(), 0),
+          new IngressStall(
+              IngressStall.Kind.BACKPRESSURE, nowMs - 1000, 0, List.of(PRODUCER_ID), List.of(), 0),
           nowMs);
       tracker.addBatch(PRODUCER_ID, nowMs, nowMs);
     }
