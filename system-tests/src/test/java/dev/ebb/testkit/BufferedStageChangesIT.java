@@ -144,7 +144,7 @@ class BufferedStageChangesIT {
           none          | table                  | ok: new=null                     | loss: new
           table         | mark table             | ok: new!=row                     | ok: new=row
           table         | none                   | loss: new                        | ok: new=null
-          unread-table  | table                  | loss: new=row                    | loss: new
+          unread-table  | table                  | loss: new=row                    | loss: dead letter; dead letter; new
           Text          | Renamed                | ok: old; new                     | ok: old; new
           Text          | Other                  | refused                          |
           format        | mark format            | ok: old; new!                    | ok: old; new
