@@ -68,4 +68,6 @@ row, a cluster of `fe88af28` costs about 5% more than the release, with or witho
 ## Costs
 
 A JSON key can gain an enum constant only at the end, since it stores ordinals. A class in an untyped field cannot be renamed, and no deploy sees its changes.
-Whether two objects are one is part of the bytes, so a `combine` of records that share a modifiable object can diverge in a replay.
+Whether two objects are one is part of the bytes, so a `combine` of records that shared a modifiable object could diverge in a replay: one merged record had 15 bytes
+with a shared list, and 21 with two equal ones. `combine` is the only stage in which the objects of two records meet without a codec between them.
+It now merges decoded copies if the schema has a mutable part, which also keeps a merger that modifies its argument out of the other groups.

@@ -126,6 +126,9 @@ public enum ReplayRules {
   /** A combining stage keeps its groups as objects beyond a block's end. */
   UNENCODED_COMBINE_GROUPS(Revision.V2),
 
+  /** A combining stage merges its inputs themselves, and not their decoded copies. */
+  SHARED_COMBINE_INPUTS(Revision.V3),
+
   /** A handoff's checksum depends on the iteration order of hash tables. */
   HASH_ORDER_CHECKSUMS(Revision.V2),
 

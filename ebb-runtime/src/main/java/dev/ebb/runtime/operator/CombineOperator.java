@@ -4,6 +4,7 @@ import dev.ebb.api.Stage;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Decoder;
+import dev.ebb.api.codec.Encoder;
 import dev.ebb.api.codec.Schema;
 import dev.ebb.api.codec.SelfDescribingCodec;
 import dev.ebb.api.compat.ReplayRules;
@@ -31,6 +32,8 @@ final class CombineOperator extends Operator {
   private final Stage.Combine combine;
   private final Codec<Object> codec;
   private final Schema schema;
+  private final boolean hasMutableParts;
+  private final Decoder decoder = Decoder.createCopying();
   private final String bufferName;
   private final CombineGroups groups;
   private long flushTimeMs = Long.MAX_VALUE;
@@ -40,6 +43,7 @@ final class CombineOperator extends Operator {
     this.combine = combine;
     codec = SelfDescribingCodec.enableWithin(stage.inputs().getFirst().codec());
     schema = codec.getSchema();
+    hasMutableParts = Schemas.hasMutableParts(schema);
     // A schema shows neither nested JSON fields nor the form, so each version must encode such
     // records again.
     int version = chain.topology.getVersion();
@@ -54,11 +58,7 @@ final class CombineOperator extends Operator {
 
   @Override
   void process(Object record, int keyIndex) {
-    if (encodesGroups()) {
-      // A record that its codec rejects must fail alone, and not with the rest of its group.
-      codec.encode(record, chain.beginRecord());
-    }
-    groups.addInput(record, getCallPosition());
+    groups.addInput(encodesGroups() ? isolateRecord(record) : record, getCallPosition());
     if (groups.getGroups().size() >= MAX_GROUP_COUNT) {
       flushGroups();
     } else if (flushTimeMs == Long.MAX_VALUE) {
@@ -155,6 +155,21 @@ final class CombineOperator extends Operator {
       }
     }
     return true;
+  }
+
+  /**
+   * Returns a record that shares no mutable object with another. Whether two do can differ in a
+   * replay, and would show in the merged record's bytes, or through a merger that modifies it. A
+   * record that its codec rejects fails here, and not with the rest of its group.
+   */
+  private Object isolateRecord(Object record) {
+    Encoder encoded = chain.beginRecord();
+    codec.encode(record, encoded);
+    if (!hasMutableParts || chain.follows(ReplayRules.SHARED_COMBINE_INPUTS)) {
+      return record;
+    }
+    decoder.reset(encoded.getArray(), 0, encoded.getSize());
+    return Objects.requireNonNull(codec.decode(decoder));
   }
 
   private long getBufferPosition() {

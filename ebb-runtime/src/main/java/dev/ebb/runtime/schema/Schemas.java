@@ -33,6 +33,19 @@ public final class Schemas {
         .anyMatch(part -> part instanceof Schema.Document || part instanceof Schema.Opaque);
   }
 
+  /** Returns whether two values of {@code schema} could share an object that can be modified. */
+  public static boolean hasMutableParts(Schema schema) {
+    return listParts(schema)
+        .anyMatch(
+            part ->
+                switch (part) {
+                  case Scalar scalar -> scalar == Scalar.BYTES;
+                  case ListOf _, MapOf _, ObjectOf _, Dynamic _, Document _, Opaque _ -> true;
+                  case RecordOf _, UnionOf _, NullableOf _, Reference _, BuiltIn _, Annotated _ ->
+                      false;
+                });
+  }
+
   /** Returns {@code schema} and all schemas within it. */
   public static Stream<Schema> listParts(Schema schema) {
     return schema.streamParts();
