@@ -200,7 +200,7 @@ public final class ClassScanner {
     return field.flags().has(AccessFlag.STATIC);
   }
 
-  private static String getClassName(ClassEntry type) {
+  static String getClassName(ClassEntry type) {
     return type.asInternalName().replace('/', '.');
   }
 }

@@ -93,6 +93,11 @@ public record PipelineSource(
                 definition.upgrade.comparedPrevious(), definition.upgrade.comparedNext()));
     changes.addAll(definition.upgrade.changes());
     changes.addAll(definition.formats.changes());
+    changes.addAll(
+        UntypedKeyComparison.listChanges(
+            UntypedKeyComparison.listKeySchemas(definition.upgrade.comparedPrevious()),
+            reader.getContent(current.jarHash()),
+            Files.readAllBytes(jar)));
     if (changes.stream()
         .map(Change::severity)
         .noneMatch(Set.of(Change.Severity.INCOMPATIBLE, Change.Severity.REKEYING)::contains)) {

@@ -8,7 +8,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.spi.ToolProvider;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -35,13 +34,7 @@ class ClassScannerTest {
 
   @Test
   void describesFieldsSubtypesAndDescriptors(@TempDir Path directory) throws IOException {
-    Path classDirectory = Files.createDirectory(directory.resolve("classes"));
-    Path source = Files.writeString(classDirectory.resolve("Definition.java"), SOURCE);
-    Path jar = directory.resolve("pipeline.jar");
-    runTool("javac", "-proc:none", "-cp", System.getProperty("java.class.path"), source.toString());
-    runTool("jar", "--create", "--file=" + jar, "-C", classDirectory.toString(), ".");
-
-    assertThat(ClassScanner.scanJar(Files.readAllBytes(jar)))
+    assertThat(ClassScanner.scanJar(Files.readAllBytes(TestJars.compileJar(directory, SOURCE))))
         .containsEntry(
             "Bean",
             new Shape(
@@ -52,10 +45,5 @@ class ClassScannerTest {
         .containsEntry(
             "dev.ebb.api.state.ListState$Descriptor circles",
             new Shape(List.of(), Map.of("literal 0", "Circle")));
-  }
-
-  private static void runTool(String name, String... arguments) {
-    assertThat(ToolProvider.findFirst(name).orElseThrow().run(System.out, System.err, arguments))
-        .isZero();
   }
 }

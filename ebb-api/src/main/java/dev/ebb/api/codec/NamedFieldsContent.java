@@ -94,7 +94,7 @@ final class NamedFieldsContent implements ObjectCodec.Content {
       if (index < 0) {
         removedName = name;
       } else if (!StaleFields.getCurrent().containsField(type.getName(), name)) {
-        values[index] = DeclaredContainers.adaptValue(value, fields.get(index).type);
+        values[index] = adaptValue(value, fields.get(index));
         readIndexes.set(index);
       }
     }
@@ -110,6 +110,15 @@ final class NamedFieldsContent implements ObjectCodec.Content {
       values[index] = classFields.createInitialValue(added);
     }
     return values;
+  }
+
+  private @Nullable Object adaptValue(@Nullable Object value, NamedField target) {
+    if (!DeclaredTypes.holdsExactly(target.type, value)) {
+      throw new DecodingException(
+          "field %s.%s of an untyped value is now a %s, which cannot hold the stored value"
+              .formatted(type.getSimpleName(), target.field.getName(), target.type.getName()));
+    }
+    return DeclaredContainers.adaptValue(value, target.type);
   }
 
   /** Returns the first unread field with {@code name}, or else one with that alias, or else -1. */
