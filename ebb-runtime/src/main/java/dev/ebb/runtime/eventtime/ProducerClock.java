@@ -56,8 +56,9 @@ record ProducerClock(
    *
    * @param sendTimeMs the producer has delivered what it sent up to this task time
    * @param lagMs the lag at its last gain on the task's time
+   * @param usualLagMs the lag that it has without a backlog, or 0 if that is unknown
    */
-  record Recovery(long sendTimeMs, long lagMs, long endMs) {}
+  record Recovery(long sendTimeMs, long lagMs, long endMs, long usualLagMs) {}
 
   /**
    * A first batch holds nothing back, so that a stream of short-lived producers does not. The
@@ -71,7 +72,7 @@ record ProducerClock(
     long minLagMs = Math.clamp(stallTimeMs - batch.eventTimeMs, 0, lagMs);
     Recovery recovery =
         lagMs - minLagMs > MAX_CURRENT_LAG_MS
-            ? new Recovery(batch.eventTimeMs + minLagMs, lagMs, timeMs + MAX_BATCH_INTERVAL_MS)
+            ? new Recovery(batch.eventTimeMs, lagMs, timeMs + MAX_BATCH_INTERVAL_MS, /* usualLagMs= */ 0)
             : null;
     return new ProducerClock(
         batch.eventTimeMs,
@@ -142,14 +143,15 @@ record ProducerClock(
         new Recovery(
             pending == null ? sendTimeMs : pending.sendTimeMs,
             Long.MAX_VALUE,
-            pending == null ? endMs : Math.max(endMs, pending.endMs));
+            pending == null ? endMs : Math.max(endMs, pending.endMs),
+ pending == null ? minLagMs : pending.usualLagMs);
     return withRecovery(started);
   }
 
   ProducerClock limitRecovery(long maxEndMs) {
     return recovery == null || recovery.endMs <= maxEndMs
         ? this
-        : withRecovery(new Recovery(recovery.sendTimeMs, recovery.lagMs, maxEndMs));
+        : withRecovery(new Recovery(recovery.sendTimeMs, recovery.lagMs, maxEndMs, recovery.usualLagMs));
   }
 
   private ProducerClock withRecovery(Recovery updated) {
@@ -196,7 +198,7 @@ record ProducerClock(
     return new Recovery(
         batch.eventTimeMs + minLagMs,
         batch.getLagMs(),
-        batch.availableMs + ProducerTracker.MAX_BACKOFF_MS);
+        batch.availableMs + ProducerTracker.MAX_BACKOFF_MS, minLagMs);
   }
 
   private boolean hasWrongClock(EventTimeSettings settings) {
@@ -229,7 +231,7 @@ record ProducerClock(
     }
     long sendTimeMs =
         batch.eventTimeMs > eventTimeMs
-            ? batch.eventTimeMs + minLagMs
+            ? batch.eventTimeMs + Math.min(minLagMs, pending.usualLagMs)
             : pending.sendTimeMs + (batch.availableMs - lastBatchMs);
     boolean hasGained = pending.lagMs - lagMs >= MIN_GAIN_MS;
     return new Recovery(
@@ -238,6 +240,6 @@ record ProducerClock(
         Math.clamp(
             pending.endMs,
             batch.availableMs + (hasGained ? MAX_BATCH_INTERVAL_MS : 0),
-            batch.availableMs + ProducerTracker.MAX_BACKOFF_MS));
+            batch.availableMs + ProducerTracker.MAX_BACKOFF_MS), pending.usualLagMs);
   }
 }

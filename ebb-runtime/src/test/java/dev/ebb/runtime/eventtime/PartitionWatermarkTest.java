@@ -40,6 +40,22 @@ class PartitionWatermarkTest {
     assertHeldAt(partition.timeMs);
   }
 
+  /** Its first record looks like that of a clock that is a minute behind. */
+  @Test
+  void confirmsOnlyWhatNewProducerHasDeliveredOfBacklogFromBeforeFailover() {
+    sendCurrentRecords(5, 1);
+    long firstTimeMs = partition.timeMs - MINUTE_MS;
+    partition.stallFor(DISCONNECTION, 30_000);
+
+    for (long timeMs = firstTimeMs; timeMs < partition.timeMs - 5000; timeMs += 5000) {
+      sendCurrentRecords(1, 1);
+      partition.sendBatch(2, timeMs);
+      assertThat(partition.getWatermark().confirmedTimeMs()).isLessThanOrEqualTo(timeMs);
+    }
+    sendCurrentRecords(3, 1, 2);
+    assertHeldAt(partition.timeMs);
+  }
+
   @Test
   void waitsForBacklogThatAnotherPartitionHasCaused() {
     sendCurrentRecords(5, 1, 2);
