@@ -72,7 +72,8 @@ record ProducerClock(
     long minLagMs = Math.clamp(stallTimeMs - batch.eventTimeMs, 0, lagMs);
     Recovery recovery =
         lagMs - minLagMs > MAX_CURRENT_LAG_MS
-            ? new Recovery(batch.eventTimeMs, lagMs, timeMs + MAX_BATCH_INTERVAL_MS, /* usualLagMs= */ 0)
+            ? new Recovery(
+                batch.eventTimeMs, lagMs, timeMs + MAX_BATCH_INTERVAL_MS, /* usualLagMs= */ 0)
             : null;
     return new ProducerClock(
         batch.eventTimeMs,
@@ -144,14 +145,15 @@ record ProducerClock(
             pending == null ? sendTimeMs : pending.sendTimeMs,
             Long.MAX_VALUE,
             pending == null ? endMs : Math.max(endMs, pending.endMs),
- pending == null ? minLagMs : pending.usualLagMs);
+            pending == null ? minLagMs : pending.usualLagMs);
     return withRecovery(started);
   }
 
   ProducerClock limitRecovery(long maxEndMs) {
     return recovery == null || recovery.endMs <= maxEndMs
         ? this
-        : withRecovery(new Recovery(recovery.sendTimeMs, recovery.lagMs, maxEndMs, recovery.usualLagMs));
+        : withRecovery(
+            new Recovery(recovery.sendTimeMs, recovery.lagMs, maxEndMs, recovery.usualLagMs));
   }
 
   private ProducerClock withRecovery(Recovery updated) {
@@ -198,7 +200,8 @@ record ProducerClock(
     return new Recovery(
         batch.eventTimeMs + minLagMs,
         batch.getLagMs(),
-        batch.availableMs + ProducerTracker.MAX_BACKOFF_MS, minLagMs);
+        batch.availableMs + ProducerTracker.MAX_BACKOFF_MS,
+        minLagMs);
   }
 
   private boolean hasWrongClock(EventTimeSettings settings) {
@@ -240,6 +243,7 @@ record ProducerClock(
         Math.clamp(
             pending.endMs,
             batch.availableMs + (hasGained ? MAX_BATCH_INTERVAL_MS : 0),
-            batch.availableMs + ProducerTracker.MAX_BACKOFF_MS), pending.usualLagMs);
+            batch.availableMs + ProducerTracker.MAX_BACKOFF_MS),
+        pending.usualLagMs);
   }
 }

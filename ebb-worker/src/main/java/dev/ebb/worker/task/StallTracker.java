@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Observes how a task holds its producers back, which its inputs do not show. */
@@ -51,15 +52,20 @@ final class StallTracker {
     }
   }
 
-  /** Returns what the next owner must pass to {@link #recordMigration}. */
-  IngressStall createHandover(long lastBlockTimeMs) {
+  /**
+   * Returns what the next owner must pass to {@link #recordMigration}. The delayed producers count
+   * as refused, since their redirection may be the latest of many failures that extend a backoff.
+   */
+  IngressStall createHandover(long lastBlockTimeMs, List<Long> delayedProducerIds) {
     recordStart(lastBlockTimeMs, lastBlockTimeMs);
     return new IngressStall(
         kind == Kind.DISCONNECTION ? kind : Kind.PAUSE,
         kind == null ? availableTimeMs : startTimeMs,
         /* durationMs= */ 0,
         List.of(),
-        List.copyOf(refusedProducerIds),
+        Stream.concat(refusedProducerIds.longStream().boxed(), delayedProducerIds.stream())
+            .distinct()
+            .toList(),
         /* resetDelayMs= */ 0);
   }
 

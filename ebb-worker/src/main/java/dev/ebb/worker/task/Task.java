@@ -284,7 +284,7 @@ public final class Task {
         callGuard.listRecordsToSkip(),
         backlogLimit.getActiveLimit(),
         outbox.isThrottling(),
-        stalls.createHandover(inbox.getBlockTimeMs()));
+        stalls.createHandover(inbox.getBlockTimeMs(), ingress.listDelayedProducerIds()));
   }
 
   public void restoreTransientState(TransientState restored) {

@@ -49,12 +49,13 @@ class StallTrackerTest {
     tracker.recordRefusal(7);
     var next = new StallTracker();
 
-    next.recordMigration(tracker.createHandover(1000), /* lastBlockTimeMs= */ 1000);
+    next.recordMigration(
+        tracker.createHandover(1000, List.of(7L, 9L)), /* lastBlockTimeMs= */ 1000);
     next.recordStart(/* lastBlockTimeMs= */ 1000, 60_100);
     recordTick(next, 60_100, /* canAdmitBatch= */ true);
 
     assertThat(next.takeStall(List.of(8L)))
-        .isEqualTo(new IngressStall(Kind.PAUSE, 59_500, 100, List.of(8L), List.of(7L), 0));
+        .isEqualTo(new IngressStall(Kind.PAUSE, 59_500, 100, List.of(8L), List.of(7L, 9L), 0));
   }
 
   private static void recordTick(StallTracker target, long timeMs, boolean canAdmitBatch) {
