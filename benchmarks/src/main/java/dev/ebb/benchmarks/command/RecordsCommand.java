@@ -27,12 +27,25 @@ public final class RecordsCommand implements Callable<Integer> {
   private static final int MIN_NODE_COUNT = 3;
   private static final int MAX_BATCH_OVERHEAD_BYTES = 100;
 
+  /** Exceeds the sum of the slide and the disorder of the pipeline's windows. */
+  private static final Duration WINDOW_CLOSING_DELAY = Duration.ofSeconds(8);
+
   enum Stage {
     DIGEST,
     LIST,
     OVERWRITE,
     TIMER,
-    COPY
+    MAP,
+    TTL_VALUE,
+    TTL_MAP,
+    TTL_LIST,
+    TUMBLING,
+    SLIDING,
+    COPY;
+
+    boolean hasWindows() {
+      return this == TUMBLING || this == SLIDING;
+    }
   }
 
   enum Client {
@@ -105,7 +118,7 @@ public final class RecordsCommand implements Callable<Integer> {
     Sample writeStart = takeSample(cluster, load.getRecordCount());
     Thread.sleep(duration);
     Sample writeEnd = takeSample(cluster, load.getRecordCount());
-    load.finish();
+    load.finish(stage.hasWindows() ? WINDOW_CLOSING_DELAY : Duration.ZERO);
     try (var consumer = clients.createConsumer(cluster.getBootstrapAddress())) {
       Sample readStart = takeSample(cluster, 0);
       Sample readEnd = takeSample(cluster, load.verifyResults(consumer, stage == Stage.COPY));

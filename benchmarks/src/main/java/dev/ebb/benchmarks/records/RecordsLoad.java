@@ -4,6 +4,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
@@ -27,6 +28,7 @@ public final class RecordsLoad {
   private final CompletableFuture<?>[] preloads;
   private final CompletableFuture<?>[] writers;
   private volatile boolean isFinished;
+  private volatile Duration closingDelay = Duration.ZERO;
 
   /** Starts the writers. */
   public RecordsLoad(
@@ -60,8 +62,13 @@ public final class RecordsLoad {
     return recordCount.sum();
   }
 
-  /** Sends the final records, and waits for all acknowledgements. */
-  public void finish() throws InterruptedException, ExecutionException {
+  /**
+   * Sends the final records, and waits for all acknowledgements.
+   *
+   * @param closingDelay unless it is zero, they are sent again that much later, to close windows
+   */
+  public void finish(Duration closingDelay) throws InterruptedException, ExecutionException {
+    this.closingDelay = closingDelay;
     isFinished = true;
     CompletableFuture.allOf(writers).get();
   }
@@ -117,6 +124,12 @@ public final class RecordsLoad {
         recordCount.increment();
       }
       source.listKeys().forEach(key -> source.emitRecord(key, true, writer::writeRecord));
+      if (closingDelay.isPositive()) {
+        Thread.sleep(closingDelay);
+        source.listKeys().forEach(key -> source.emitRecord(key, true, writer::writeRecord));
+      }
+    } catch (InterruptedException e) {
+      throw new CompletionException(e);
     } finally {
       preload.complete(false);
     }

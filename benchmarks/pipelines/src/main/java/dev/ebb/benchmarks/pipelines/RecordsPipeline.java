@@ -8,6 +8,7 @@ import dev.ebb.api.Message;
 import dev.ebb.api.Parameters;
 import dev.ebb.api.Pipeline;
 import dev.ebb.api.PipelineDefinition;
+import dev.ebb.api.Stream;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.state.ListState;
@@ -21,7 +22,7 @@ import java.util.Objects;
  */
 public final class RecordsPipeline implements PipelineDefinition {
   private static final int TOKEN_OFFSET = "{\"token\":\"".length();
-  private static final long FINAL_TOKEN = Bytes.encodeUtf8("--------").toByteBuffer().getLong();
+  static final long FINAL_TOKEN = Bytes.encodeUtf8("--------").toByteBuffer().getLong();
   private static final int LIST_SIZE = 64;
 
   private static final ValueState.Descriptor<Long> DIGEST =
@@ -39,20 +40,34 @@ public final class RecordsPipeline implements PipelineDefinition {
   @Override
   public void define(Pipeline pipeline, Parameters parameters) {
     String stageName = parameters.getString("stage").orElse("digest");
-    KeyedProcessFunction<String, Message, Message> stage =
+    Stream<Message> records = pipeline.readFrom("records");
+    Stream<Message> results =
         switch (stageName) {
-          case "digest" -> (record, context) -> addToDigest(readToken(record), context);
-          case "list" -> RecordsPipeline::passThroughList;
-          case "overwrite" -> RecordsPipeline::overwriteValue;
-          case "timer" -> new TimerStage();
-          case "copy" -> (record, context) -> context.emit(record);
-          default -> throw new IllegalArgumentException("stage '" + stageName + "' is unknown");
+          case "tumbling" -> RecordWindows.addStages(records, /* slideCount= */ 1);
+          case "sliding" -> RecordWindows.addStages(records, /* slideCount= */ 6);
+          default -> keyRecords(records).process(stageName, createStage(stageName), Message.CODEC);
         };
-    KeyedStream<String, Message> records =
-        pipeline
-            .readFrom("records")
-            .keyBy(record -> Objects.requireNonNull(record.key()).decodeUtf8(), KeyType.STRING);
-    records.process(stageName, stage, Message.CODEC).sinkTo("results", result -> result);
+    results.sinkTo("results", result -> result);
+  }
+
+  static KeyedStream<String, Message> keyRecords(Stream<Message> records) {
+    return records.keyBy(
+        record -> Objects.requireNonNull(record.key()).decodeUtf8(), KeyType.STRING);
+  }
+
+  private static KeyedProcessFunction<String, Message, Message> createStage(String stageName) {
+    return switch (stageName) {
+      case "digest" -> (record, context) -> addToDigest(readToken(record), context);
+      case "list" -> RecordsPipeline::passThroughList;
+      case "map" -> CheckedStates::countInMap;
+      case "ttl_value" -> CheckedStates::writeExpiringValue;
+      case "ttl_map" -> CheckedStates::addExpiringMapping;
+      case "ttl_list" -> CheckedStates::addExpiringElement;
+      case "overwrite" -> RecordsPipeline::overwriteValue;
+      case "timer" -> new TimerStage();
+      case "copy" -> (record, context) -> context.emit(record);
+      default -> throw new IllegalArgumentException("stage '" + stageName + "' is unknown");
+    };
   }
 
   private static void passThroughList(Message record, KeyedContext<String, Message> context) {
@@ -82,15 +97,29 @@ public final class RecordsPipeline implements PipelineDefinition {
   private static void addToDigest(long token, KeyedContext<String, Message> context) {
     ValueState<Long> digest = context.getState(DIGEST);
     if (token == FINAL_TOKEN) {
-      context.emit(
-          new Message(
-              Bytes.encodeUtf8(context.getKey()), Bytes.encodeUtf8(digest.get().toString())));
+      emitDigest(digest.get(), context);
     } else {
-      digest.set(Long.rotateLeft((digest.get() + token) * 0x9E3779B97F4A7C15L, 29));
+      digest.set(foldToken(digest.get(), token));
     }
   }
 
-  private static long readToken(Message record) {
+  static long foldToken(long digest, long token) {
+    return Long.rotateLeft((digest + token) * 0x9E3779B97F4A7C15L, 29);
+  }
+
+  static void emitDigest(long digest, KeyedContext<String, Message> context) {
+    context.emit(
+        new Message(Bytes.encodeUtf8(context.getKey()), Bytes.encodeUtf8(Long.toString(digest))));
+  }
+
+  /** Fails the call, so that the key's digest is wrong or missing. */
+  static void requireExpected(boolean isExpected, String subject) {
+    if (!isExpected) {
+      throw new IllegalStateException(subject + " has unexpected content");
+    }
+  }
+
+  static long readToken(Message record) {
     return readToken(Objects.requireNonNull(record.value()));
   }
 
