@@ -88,6 +88,13 @@ public record Stage(
     return operation instanceof Source || operation instanceof Sink;
   }
 
+  /** Returns whether each output is an input, wraps one, or merges several of the same type. */
+  public boolean forwardsInput() {
+    return operation instanceof FlatMap(ForwardingFunction<?, ?> _)
+        || operation instanceof EventTime
+        || operation instanceof Combine;
+  }
+
   /** Returns whether this stage's timers follow the watermark. */
   public boolean usesEventTime() {
     return operation instanceof KeyedProcess(var function) && function.usesEventTime();

@@ -43,7 +43,7 @@ public sealed class Stream<T> permits KeyedStream {
   /** Adds a stateless stage that keeps the records for which {@code predicate} holds. */
   public Stream<T> filter(String name, Predicate<T> predicate) {
     requireArgument(name, "predicate", predicate);
-    SingleOutputFunction<T, T> filter =
+    ForwardingFunction<T, T> filter =
         (record, context) -> {
           if (predicate.test(record)) {
             context.emit(record);

@@ -15,7 +15,7 @@ final class TwoInputStages {
   static List<Stage.Input> markInputs(
       String name, KeyedStream<?, ?> stream, boolean isLeft, Codec<Either> codec) {
     var marked = new ArrayList<Stage.Input>();
-    SingleOutputFunction<Object, Object> marker =
+    ForwardingFunction<Object, Object> marker =
         (record, context) -> context.emit(new Either(isLeft, record));
     for (Stage.Input input : stream.inputs) {
       Function<Object, Object> selector = input.keySelector();

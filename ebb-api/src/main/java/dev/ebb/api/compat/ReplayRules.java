@@ -135,6 +135,9 @@ public enum ReplayRules {
   /** A record whose key now belongs to another task is not forwarded to that task. */
   NO_REROUTING(Revision.V2),
 
+  /** A record that its codec refuses fails in its handoff, and not in the call that emits it. */
+  UNCHECKED_EMITS(Revision.V3),
+
   // Dead letters
 
   /** A dead letter without a whole outline is replayed although a nested JSON field is renamed. */

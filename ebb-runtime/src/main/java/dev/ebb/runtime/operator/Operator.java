@@ -383,6 +383,7 @@ abstract class Operator implements Context<Object>, CallSite {
   }
 
   private void addOutput(OutputPort port, Object record) {
+    port.checkRecord(record, chain);
     unroutedCount++;
     long position = RecordPositions.derivePosition(callPosition, callOutputCount++);
     if (port.add(record, keyIndex, position, callNumber) > OutputLimit.UNMEASURED_RECORD_COUNT) {

@@ -4,6 +4,7 @@ import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.api.codec.Schema;
+import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.runtime.keyed.BatchKeys;
 import dev.ebb.runtime.packing.RecordPacker;
 import dev.ebb.runtime.packing.UnpackedRecords;
@@ -31,6 +32,7 @@ final class OutputPort {
   private static final long PACKED_HEADER = 1L << Integer.SIZE;
 
   private final List<Partitioner> routers = new ArrayList<>();
+  private @Nullable Codec<Object> checkedCodec;
   private Object[] records = NO_RECORDS;
   private int[] keyIndexes = {};
   private long[] positions = {};
@@ -43,6 +45,16 @@ final class OutputPort {
 
   void addPartitioner(Partitioner partitioner) {
     routers.add(partitioner);
+    if (partitioner.needsEmitCheck()) {
+      checkedCodec = partitioner.getCodec();
+    }
+  }
+
+  /** Throws if {@code record} will need its codec, and that refuses it. See {@link EmitCheck}. */
+  void checkRecord(Object record, ChainContext chain) {
+    if (checkedCodec != null && !chain.follows(ReplayRules.UNCHECKED_EMITS)) {
+      checkedCodec.encode(record, chain.beginRecord());
+    }
   }
 
   /** Returns the number of records that the call has added. */

@@ -25,6 +25,7 @@ final class Partitioner implements CallSite {
   private final @Nullable KeyType<Object> keyType;
   private final Codec<Object> codec;
   private final boolean mayUseFormat;
+  private final boolean needsEmitCheck;
   private final int header;
   private final int targetChain;
   private final int shardCount;
@@ -45,6 +46,7 @@ final class Partitioner implements CallSite {
     mayUseFormat =
         KeyCodecs.mayUseFormat(codec)
             || (keyType != null && keySelector == null && KeyCodecs.mayUseFormat(keyType.codec()));
+    needsEmitCheck = EmitCheck.isRequired(chain.topology.graph(), edge);
     header = HandoffHeader.ofRecord(chain.topology.getLinkIndex(edge));
     targetChain = chain.topology.graph().getChainIndex(edge.target());
     shardCount = chain.topology.getShardCount(targetChain);
@@ -57,6 +59,11 @@ final class Partitioner implements CallSite {
 
   Codec<Object> getCodec() {
     return codec;
+  }
+
+  /** See {@link EmitCheck}. */
+  boolean needsEmitCheck() {
+    return needsEmitCheck;
   }
 
   /** Returns whether the edge starts in this task's chain, and does not only end there. */

@@ -1,0 +1,134 @@
+package dev.ebb.runtime.operator;
+
+import static dev.ebb.runtime.operator.SingleTask.getHeader;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ebb.api.Format;
+import dev.ebb.api.KeyType;
+import dev.ebb.api.Message;
+import dev.ebb.api.Pipeline;
+import dev.ebb.api.Stream;
+import dev.ebb.api.codec.Codec;
+import dev.ebb.api.codec.Codecs;
+import dev.ebb.api.compat.Revision;
+import dev.ebb.api.state.ValueState;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A record that its codec refuses fails the call that emits it, whose input can be replayed. */
+class EmitCheckTest {
+  private record Envelope(String word, Object payload) {}
+
+  private static final Codec<Envelope> CODEC = Codecs.ofFields(Envelope.class);
+  private static final Runnable LAMBDA = () -> {};
+  private static final ValueState.Descriptor<Integer> COUNT =
+      new ValueState.Descriptor<>("count", Codecs.INT, 0);
+
+  private enum Path {
+    DIRECT,
+    FILTER,
+    EVENT_TIME,
+    COMBINE
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void replaysTheInputOfTheEmittingCall(Path path) {
+    var task = new SingleTask(definePipeline(path, LAMBDA));
+
+    task.runWords(1, "bad");
+
+    assertThat(task.handoffs).isEmpty();
+    assertThat(task.deadLetters).hasSize(1);
+    Message deadLetter = task.deadLetters.getFirst();
+    assertThat(getHeader(deadLetter, "stage")).isEqualTo("wrap");
+    assertThat(getHeader(deadLetter, "error")).contains("Envelope.payload");
+
+    var repaired = new SingleTask(definePipeline(path, "text"));
+    repaired.executor.beginBlock(2, 2);
+    repaired.executor.drain(() -> false);
+    repaired.executor.offerDeadLetters(List.of(deadLetter));
+    repaired.executor.drain(() -> false);
+    repaired.executor.finishBlock();
+
+    assertThat(repaired.deadLetters).isEmpty();
+    assertThat(repaired.handoffs).hasSize(1);
+  }
+
+  @Test
+  void undoesTheStateAndTheOtherOutputsOfTheCall() {
+    var pipeline = new Pipeline();
+    Stream<Envelope> envelopes = wrapWords(pipeline, LAMBDA);
+    envelopes.sinkTo("counts", envelope -> Format.TEXT.toMessage(envelope.word));
+    envelopes.keyBy(Envelope::word, KeyType.STRING).map("receive", Envelope::word, Codecs.STRING);
+    var task = new SingleTask(pipeline);
+
+    task.runWords(1, "first", "bad", "last");
+
+    assertThat(task.outputs).containsExactly("first 1", "last 2");
+    assertThat(task.handoffs).hasSize(2);
+  }
+
+  @Test
+  void passesSuchARecordWithinAChain() {
+    var pipeline = new Pipeline();
+    wrapWords(pipeline, LAMBDA)
+        .filter("keep", _ -> true)
+        .sinkTo("counts", envelope -> Format.TEXT.toMessage(envelope.word));
+    var task = new SingleTask(pipeline);
+
+    task.runWords(1, "bad");
+
+    assertThat(task.outputs).containsExactly("bad 1", "bad");
+  }
+
+  @Test
+  void failsTheHandoffInABlockOfAnEarlierRelease() {
+    var task = new SingleTask(definePipeline(Path.DIRECT, LAMBDA));
+    task.executor.setRevision(Revision.V3);
+
+    task.runWords(1, "bad");
+
+    assertThat(task.deadLetters)
+        .extracting(deadLetter -> getHeader(deadLetter, "stage"))
+        .containsExactly("receive");
+  }
+
+  private static Pipeline definePipeline(Path path, Object payload) {
+    var pipeline = new Pipeline();
+    Stream<Envelope> envelopes =
+        SingleTask.readWords(pipeline).map("wrap", word -> new Envelope(word, payload), CODEC);
+    Stream<Envelope> forwarded =
+        switch (path) {
+          case DIRECT -> envelopes;
+          case FILTER -> envelopes.filter("keep", _ -> true);
+          case EVENT_TIME ->
+              envelopes.trackEventTime("time", _ -> 0, Duration.ZERO, Duration.ofSeconds(1));
+          case COMBINE -> envelopes.combine("merge", _ -> 0, (first, _) -> first, Duration.ZERO);
+        };
+    forwarded
+        .startNewChain()
+        .map("receive", Envelope::word, Codecs.STRING)
+        .sinkTo("results", Format.TEXT::toMessage);
+    return pipeline;
+  }
+
+  private static Stream<Envelope> wrapWords(Pipeline pipeline, Object payload) {
+    return SingleTask.readWords(pipeline)
+        .keyBy(_ -> 0, KeyType.INT)
+        .process(
+            "wrap",
+            (word, context) -> {
+              ValueState<Integer> count = context.getState(COUNT);
+              count.set(count.get() + 1);
+              context.emit(new Envelope(word + " " + count.get(), "text"));
+              if (word.equals("bad")) {
+                context.emit(new Envelope(word, payload));
+              }
+            },
+            CODEC);
+  }
+}
