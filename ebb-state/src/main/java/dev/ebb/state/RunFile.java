@@ -61,6 +61,11 @@ public record RunFile(
     return new RunFile(name, sizeBytes, indexBytes, indexChecksum, newObjectName, newPosition);
   }
 
+  /** Describes the same content as an object by itself. */
+  public RunFile withName(String newName) {
+    return new RunFile(newName, sizeBytes, indexBytes, indexChecksum);
+  }
+
   public boolean isBundled() {
     return !objectName.equals(name);
   }

@@ -6,6 +6,7 @@ import dev.ebb.cluster.io.ObjectRange;
 import dev.ebb.state.cache.CacheEntry;
 import dev.ebb.state.storage.Bundle;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -112,6 +113,28 @@ public interface TaskStore extends AutoCloseable {
    * and the next omits is in no later result.
    */
   CompletableFuture<StoredState> checkpoint(Bundle bundle);
+
+  /**
+   * Reports that a result of {@link #checkpoint} is committed. Until then the store keeps the files
+   * of its flushes, for a seed.
+   */
+  void confirmCheckpoint(StoredState state);
+
+  /**
+   * Opens the store's only feed. Its first delta, the <em>seed</em>, has all changes since the last
+   * confirmed checkpoint. The result is empty if a full disk has cost the files for that, until a
+   * later checkpoint is confirmed.
+   */
+  Optional<ChangeFeed> openChangeFeed();
+
+  /** Opens a feed without a seed, for a standby that has this store's present state. */
+  ChangeFeed resumeChangeFeed();
+
+  /**
+   * Closes this store, and turns its content into a standby at cut 0 without a copy. The result is
+   * empty if a full disk has cost files that the last confirmed checkpoint lacks.
+   */
+  Optional<StandbyStore> demote();
 
   /**
    * Starts the background work for later checkpoints: to save the working set, and to fetch what

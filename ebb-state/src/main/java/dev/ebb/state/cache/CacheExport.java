@@ -48,6 +48,7 @@ public final class CacheExport {
     this.index = index;
     this.shared = shared;
     this.dirty = dirty;
+    dirty.resetExport();
     unscannedPages = pages;
     unscannedBytes = pages.stream().mapToLong(page -> page.capacity).sum();
   }
@@ -86,19 +87,28 @@ public final class CacheExport {
       while (chunk.getSize() < limit && dirty.getUnexportedBytes() > 0) {
         CacheEntry.encode(dirty.takeUnexported(), chunk);
       }
-    } else if (unscannedPages.isEmpty()) {
-      appendLoadedEntries(chunk, limit);
     } else {
-      appendHotEntries(chunk, limit);
+      appendCleanEntries(chunk, limit);
     }
     return chunk.asBytes();
   }
 
+  /** Appends the next hot or newly loaded entries, until {@code chunk} has {@code maxBytes}. */
+  public void appendCleanEntries(Encoder chunk, int maxBytes) {
+    if (unscannedPages.isEmpty()) {
+      appendLoadedEntries(chunk, maxBytes);
+    } else {
+      appendHotEntries(chunk, maxBytes);
+    }
+  }
+
   /** Returns an upper bound, which takes the pages that have not been scanned to be hot. */
   public long getRemainingBytes() {
-    return Math.clamp(MAX_CLEAN_BYTES - cleanBytes, 0, unscannedBytes)
-        + loadedBytes
-        + dirty.getUnexportedBytes();
+    return getRemainingCleanBytes() + dirty.getUnexportedBytes();
+  }
+
+  public long getRemainingCleanBytes() {
+    return Math.clamp(MAX_CLEAN_BYTES - cleanBytes, 0, unscannedBytes) + loadedBytes;
   }
 
   public void close() {

@@ -67,6 +67,31 @@ final class DirtyList {
     return entry;
   }
 
+  void markAllExported() {
+    exportedCount = entries.size();
+    passIndex = exportedCount;
+    exportedBytes = byteCount;
+  }
+
+  /** Makes the exported entries clean. */
+  void removeExported() {
+    for (int index = 0; index < entries.size(); index++) {
+      if (index < exportedCount) {
+        CacheEntry.setState(entries.getLong(index), ~0);
+      } else {
+        setEntry(index - exportedCount, entries.getLong(index));
+      }
+    }
+    entries.size(entries.size() - exportedCount);
+    entries.trim(RETAINED_CAPACITY);
+    byteCount -= exportedBytes;
+    resetExport();
+  }
+
+  int getExportedCount() {
+    return exportedCount;
+  }
+
   void resetExport() {
     exportedCount = 0;
     passIndex = 0;

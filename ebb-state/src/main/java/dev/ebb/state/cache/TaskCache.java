@@ -221,6 +221,14 @@ public final class TaskCache {
     return export;
   }
 
+  public void stopExport() {
+    export = null;
+  }
+
+  public ChangedEntries getChangedEntries() {
+    return new ChangedEntries(dirty);
+  }
+
   public HotEntries createHotEntries() {
     return new HotEntries(shared, pages, index, () -> finishedFlushCount);
   }
@@ -245,6 +253,21 @@ public final class TaskCache {
         insertClean(key, array, cursor.getValueOffset(), cursor.getValueLength());
       }
       CacheEntry.recordAccess(index.find(key), shared.getTime());
+    }
+  }
+
+  /** Writes another store's entry within the transaction. {@code key} is a temporary buffer. */
+  public void importDirty(EntryCursor entry, Encoder key) {
+    entry.copyKey(key);
+    write(key, entry.getArray(), entry.getValueOffset(), entry.getValueLength());
+  }
+
+  /** Caches an entry of the runs unless its key is cached, and counts an access to it. */
+  public void insertUsed(EntryCursor stored, Encoder key) {
+    stored.copyKey(key);
+    if (find(key) == CacheEntry.NONE) {
+      recordAccess(
+          insertClean(key, stored.getArray(), stored.getValueOffset(), stored.getValueLength()));
     }
   }
 

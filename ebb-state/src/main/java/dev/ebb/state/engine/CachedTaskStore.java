@@ -6,9 +6,11 @@ import dev.ebb.api.codec.Encoder;
 import dev.ebb.cluster.io.ObjectRange;
 import dev.ebb.state.AccessHistory;
 import dev.ebb.state.BulkRead;
+import dev.ebb.state.ChangeFeed;
 import dev.ebb.state.KeyBatch;
 import dev.ebb.state.PrefixScan;
 import dev.ebb.state.RunFile;
+import dev.ebb.state.StandbyStore;
 import dev.ebb.state.StateExport;
 import dev.ebb.state.StoredState;
 import dev.ebb.state.TaskStore;
@@ -22,13 +24,14 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A task's cache over its runs. */
-final class CachedTaskStore implements TaskStore {
+final class CachedTaskStore implements TaskStore, Flusher.Listener {
   /** Each round uploads what the task has spilled during the previous one. */
   private static final int MAX_EXPORT_UPLOAD_ROUNDS = 3;
 
@@ -36,6 +39,7 @@ final class CachedTaskStore implements TaskStore {
   private static final Duration DOWNLOAD_DELAY = Duration.ofSeconds(20);
 
   private enum Phase {
+    STANDBY,
     INACTIVE,
     ACTIVE,
     CHECKPOINTING,
@@ -46,6 +50,7 @@ final class CachedTaskStore implements TaskStore {
   private final StateServices services;
   private final MemoryManager memory;
   private final Downloader downloader;
+  private final StoreLayers layers;
   private final TaskCache cache;
   private final RunSet runSet;
   private final BlockFetcher fetcher;
@@ -63,20 +68,20 @@ final class CachedTaskStore implements TaskStore {
   private Phase phase = Phase.INACTIVE;
   private @Nullable List<RunFile> checkpointFiles;
   private @Nullable StoreExport export;
+  private @Nullable StoreFeed feed;
+  private @Nullable CachedStandby standby;
   private boolean isPreloading;
   private boolean isLoadingWorkingSet;
   private boolean hasImportedWorkingSet;
 
   CachedTaskStore(
-      StateServices services,
-      MemoryManager memory,
-      Downloader downloader,
-      TaskCache cache,
-      RunSet runSet) {
+      StateServices services, MemoryManager memory, Downloader downloader, StoreLayers layers) {
     this.memory = memory;
     this.downloader = downloader;
-    this.cache = cache;
-    this.runSet = runSet;
+    this.layers = layers;
+    cache = layers.cache();
+    runSet = layers.runSet();
+    flusher = layers.flusher();
     this.services = services;
     fetcher = new BlockFetcher(services, runSet, this::onRemoteRead);
     loader = new CacheLoader(services, memory, cache, runSet, fetcher);
@@ -84,14 +89,12 @@ final class CachedTaskStore implements TaskStore {
         new BulkLoader(
             loader, fetcher, step -> services.parallelAccess().runOnLoop(() -> runLater(step)));
     merger = new Merger(services, runSet, memory::getMergeBacklog);
-    flusher =
-        new Flusher(
-            services, cache, runSet, memory::isOverLimit, this::onRunsAdded, this::onFlushed);
     uploader = new Uploader(services, this::getUploadBacklog);
     uploads = services.uploadLimiter().openAccount(this::getWrittenBytes);
     copies = new WorkingSet(services.workingSetHeapBytes());
     workingSet = new WorkingSetWriter(services, cache.createHotEntries(), runSet, copies);
     workingSetLoader = new WorkingSetLoader(services, memory, cache, copies);
+    flusher.setListener(this);
   }
 
   @Override
@@ -193,7 +196,8 @@ final class CachedTaskStore implements TaskStore {
   public boolean isWritable() {
     return !isLoadingWorkingSet
         && memory.isWritable(this)
-        && (export == null || !export.isOverLimit());
+        && (export == null || !export.isOverLimit())
+        && (feed == null || !feed.isOverLimit());
   }
 
   @Override
@@ -223,6 +227,7 @@ final class CachedTaskStore implements TaskStore {
     var result = new CompletableFuture<StoredState>();
     flusher.flush();
     long flushedBytes = flusher.getTotalBytes();
+    long flushNumber = layers.history().getLastNumber();
     uploads.startUpload();
     flusher.whenFlushed(
         () -> {
@@ -232,10 +237,51 @@ final class CachedTaskStore implements TaskStore {
               new StoredState(
                   uploader.bundleSmallRuns(runs, bundle, export == null),
                   workingSet.bundleParts(bundle));
+          layers.history().addCapture(state, flushNumber);
           bundle.whenUploaded(() -> finishCheckpoint(state, flushedBytes));
           uploader.upload(runs, () -> result.complete(state));
         });
     return result;
+  }
+
+  @Override
+  public void confirmCheckpoint(StoredState state) {
+    if (phase != Phase.CLOSED) {
+      layers.history().confirmCapture(state);
+    }
+  }
+
+  @Override
+  public Optional<ChangeFeed> openChangeFeed() {
+    if (!layers.history().isComplete()) {
+      return Optional.empty();
+    }
+    StoreFeed opened = resumeChangeFeed();
+    copies.exportDirectory();
+    opened.addSeed(opened.getBase().workingSet().isEmpty() ? _ -> false : copies::isExported);
+    return Optional.of(opened);
+  }
+
+  @Override
+  public StoreFeed resumeChangeFeed() {
+    if (phase == Phase.STANDBY || phase == Phase.CLOSED || (feed != null && !feed.isClosed())) {
+      throw new IllegalStateException("store of " + runSet + " has a feed, or is " + phase);
+    }
+    feed = new StoreFeed(services, layers, this::wakeWriters);
+    return feed;
+  }
+
+  @Override
+  public Optional<StandbyStore> demote() {
+    if (phase == Phase.CLOSED || !layers.canDemote()) {
+      close();
+      return Optional.empty();
+    }
+    stopWork();
+    layers.demoteRuns();
+    var demoted = new CachedTaskStore(services, memory, downloader, layers);
+    memory.addStore(demoted);
+    return Optional.of(demoted.startStandby(/* awaitsSeed= */ false));
   }
 
   @Override
@@ -253,6 +299,7 @@ final class CachedTaskStore implements TaskStore {
   public void adoptWorkingSet(List<ObjectRange> parts) {
     requirePhase(Phase.INACTIVE);
     workingSet.adoptRanges(parts);
+    layers.history().setBase(new StoredState(layers.history().getBase().runs(), parts), 0);
   }
 
   @Override
@@ -294,7 +341,7 @@ final class CachedTaskStore implements TaskStore {
 
   @Override
   public void preloadState() {
-    if (isPreloading) {
+    if (isPreloading || phase == Phase.STANDBY) {
       return;
     }
     isPreloading = true;
@@ -311,6 +358,7 @@ final class CachedTaskStore implements TaskStore {
   @Override
   public void activate() {
     changePhase(Phase.INACTIVE, Phase.ACTIVE);
+    uploads.activate(flusher.getTotalBytes() - layers.history().sumFlushedBytes());
     preloadState();
     resumeBackgroundWork();
   }
@@ -333,20 +381,68 @@ final class CachedTaskStore implements TaskStore {
 
   @Override
   public void close() {
-    if (phase == Phase.CLOSED) {
-      return;
+    if (phase != Phase.CLOSED) {
+      stopWork();
+      layers.close();
     }
-    phase = Phase.CLOSED;
-    merger.disable();
-    flusher.close();
-    uploader.close();
-    uploads.close();
-    workingSet.close();
+  }
+
+  @Override
+  public boolean isFlushUrgent() {
+    return memory.isOverLimit() || (feed != null && feed.isWaitingForFlush());
+  }
+
+  @Override
+  public void onFlushStarting(FlushOutput output) {
+    output.keepsTombstones = isStandby(); // A later base may have keys that no run has now.
+    if (feed != null) {
+      feed.recordFlush(output);
+    }
+  }
+
+  @Override
+  public void onRunsAdded(List<Run> flushedRuns) {
     workingSetLoader.stopCaching();
-    downloader.removeTask(runSet);
-    runSet.close();
-    cache.free();
-    memory.removeStore(this);
+    workingSet.recordFlush(flushedRuns);
+  }
+
+  @Override
+  public void onFlushed() {
+    merger.mergeIfNeeded();
+    memory.enforceBudget();
+  }
+
+  StandbyStore startStandby(boolean awaitsSeed) {
+    changePhase(Phase.INACTIVE, Phase.STANDBY);
+    standby = new CachedStandby(services, memory, this, layers, awaitsSeed);
+    return standby;
+  }
+
+  void endStandby(int epoch) {
+    changePhase(Phase.STANDBY, Phase.INACTIVE);
+    runSet.setEpoch(epoch);
+    runSet.claimRuns(getRuns());
+    workingSet.adoptRanges(layers.history().getBase().workingSet());
+  }
+
+  boolean isStandby() {
+    return phase == Phase.STANDBY;
+  }
+
+  /** Has this store closed if it is a standby that no move needs. */
+  void evictIfOptional(String reason) {
+    if (standby != null) {
+      standby.evictIfOptional(reason);
+    }
+  }
+
+  /** Lets the files of the flushes since the base be evicted, at the cost of seeds. */
+  void releaseFlushHistory() {
+    if (!isStandby()) {
+      layers.history().releaseOutputs();
+    } else if (!layers.history().listRuns().isEmpty()) {
+      evictIfOptional("the disk is full");
+    }
   }
 
   long getDirtyBytes() {
@@ -373,7 +469,10 @@ final class CachedTaskStore implements TaskStore {
   /** Uploads the oldest run that exists only on the local disk, so that it can be evicted. */
   void uploadRunEarly() {
     Run oldest = getRuns().stream().filter(run -> !run.isUploaded).findFirst().orElse(null);
-    if (phase != Phase.INACTIVE && oldest != null && uploader.isUploadMissing(oldest)) {
+    if (phase != Phase.INACTIVE
+        && !isStandby()
+        && oldest != null
+        && uploader.isUploadMissing(oldest)) {
       oldest.awaitsListing = true;
       merger.cancelMerge();
       uploader.upload(List.of(oldest), () -> {});
@@ -385,7 +484,7 @@ final class CachedTaskStore implements TaskStore {
   }
 
   void wakeWriters() {
-    if (!blockedWriters.isEmpty() && isWritable()) {
+    if (phase != Phase.CLOSED && !blockedWriters.isEmpty() && isWritable()) {
       blockedWriters.forEach(this::runLater);
       blockedWriters.clear();
     }
@@ -433,9 +532,9 @@ final class CachedTaskStore implements TaskStore {
     }
   }
 
-  /** A migration has filled the cache already, and local runs are quick to read. */
+  /** A migration or a standby has filled the cache already, and local runs are quick to read. */
   private void loadWorkingSet(ObjectRange directory) {
-    if (runSet.peer != null || getRuns().stream().allMatch(Run::isLocal)) {
+    if (runSet.peer != null || standby != null || getRuns().stream().allMatch(Run::isLocal)) {
       workingSetLoader.loadDirectory(directory, workingSet::startInheritance);
       return;
     }
@@ -500,14 +599,21 @@ final class CachedTaskStore implements TaskStore {
     runLater(memory::enforceBudget);
   }
 
-  private void onRunsAdded(List<Run> flushedRuns) {
+  private void stopWork() {
+    phase = Phase.CLOSED;
+    if (feed != null) {
+      feed.close();
+    }
+    if (standby != null) {
+      standby.close();
+    }
+    merger.disable();
+    uploader.close();
+    uploads.close();
+    workingSet.close();
     workingSetLoader.stopCaching();
-    workingSet.recordFlush(flushedRuns);
-  }
-
-  private void onFlushed() {
-    merger.mergeIfNeeded();
-    memory.enforceBudget();
+    downloader.removeTask(runSet);
+    memory.removeStore(this);
   }
 
   private void runLater(Runnable action) {

@@ -57,6 +57,7 @@ final class DiskReclaimer {
     if (!services.files().deleteUnusedFiles(0)
         && !isFreeingSpace
         && evictRuns(missingBytes) < missingBytes) {
+      stores.get().forEach(CachedTaskStore::releaseFlushHistory);
       stores.get().forEach(CachedTaskStore::uploadRunEarly);
     }
   }

@@ -9,8 +9,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
+import java.util.Objects;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -20,32 +19,43 @@ import org.slf4j.LoggerFactory;
 final class Flusher implements RunBuilder.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(Flusher.class);
 
+  /** The store that uses the flusher at present. */
+  interface Listener {
+    /** Returns whether flushes compete with the loop for the CPU. */
+    boolean isFlushUrgent();
+
+    /** Called while the entries of {@code output} are still dirty. */
+    void onFlushStarting(FlushOutput output);
+
+    /** Called before the actions that wait for the flush. */
+    void onRunsAdded(List<Run> runs);
+
+    void onFlushed();
+  }
+
   private final StateServices services;
   private final TaskCache cache;
   private final RunSet runSet;
-  private final BooleanSupplier isUrgent;
-  private final Consumer<List<Run>> onRunsAdded;
-  private final Runnable onFlushed;
+  private final FlushHistory history;
   private final Deque<Flush> flushes = new ArrayDeque<>();
+  private @Nullable Listener listener;
   private long pendingBytes;
   private long totalBytes;
   private int failureCount;
   private boolean isExporting;
   private boolean isClosed;
 
-  Flusher(
-      StateServices services,
-      TaskCache cache,
-      RunSet runSet,
-      BooleanSupplier isUrgent,
-      Consumer<List<Run>> onRunsAdded,
-      Runnable onFlushed) {
+  Flusher(StateServices services, TaskCache cache, RunSet runSet, FlushHistory history) {
     this.services = services;
     this.cache = cache;
     this.runSet = runSet;
-    this.isUrgent = isUrgent;
-    this.onRunsAdded = onRunsAdded;
-    this.onFlushed = onFlushed;
+    this.history = history;
+  }
+
+  /** Replaces the listener, and discards the actions that wait for flushes. */
+  void setListener(Listener newListener) {
+    listener = newListener;
+    flushes.forEach(flush -> flush.actions().clear());
   }
 
   /** Takes a snapshot of the dirty entries, if there are any. */
@@ -54,9 +64,11 @@ final class Flusher implements RunBuilder.Listener {
       return;
     }
     totalBytes += cache.getDirtyBytes();
+    FlushOutput output = history.addFlush(cache.getDirtyBytes());
+    getListener().onFlushStarting(output);
     Snapshot snapshot = cache.startFlush();
     pendingBytes += snapshot.getByteCount();
-    flushes.add(new Flush(snapshot, new ArrayList<>()));
+    flushes.add(new Flush(snapshot, output, new ArrayList<>()));
     if (flushes.size() == 1) {
       writeFirstSnapshot();
     }
@@ -100,7 +112,7 @@ final class Flusher implements RunBuilder.Listener {
 
   @Override
   public boolean isUrgent() {
-    return isExporting || isUrgent.getAsBoolean();
+    return isExporting || getListener().isFlushUrgent();
   }
 
   @Override
@@ -121,14 +133,19 @@ final class Flusher implements RunBuilder.Listener {
     Flush flush = flushes.remove();
     pendingBytes -= flush.snapshot().getByteCount();
     flush.snapshot().free();
-    runSet.append(runs);
+    flush.output().setRuns(runs);
+    if (flush.output().isSuperseded) {
+      runs.forEach(run -> run.localFile.discard());
+    } else {
+      runSet.append(runs);
+    }
     cache.finishFlush();
-    onRunsAdded.accept(runs);
+    getListener().onRunsAdded(runs);
     if (!isIdle()) {
       writeFirstSnapshot();
     }
     flush.actions().forEach(Runnable::run);
-    onFlushed.run();
+    getListener().onFlushed();
   }
 
   @Override
@@ -149,7 +166,9 @@ final class Flusher implements RunBuilder.Listener {
     Snapshot snapshot = flushes.element().snapshot();
     List<Run> olderRuns = runSet.getRuns();
     LongPredicate needsTombstone =
-        isExporting ? _ -> true : hash -> Run.mayContain(olderRuns, hash);
+        isExporting || flushes.element().output().keepsTombstones
+            ? _ -> true
+            : hash -> Run.mayContain(olderRuns, hash);
     var builder =
         new RunBuilder(
             services,
@@ -161,5 +180,9 @@ final class Flusher implements RunBuilder.Listener {
     services.flushPermits().acquire(() -> builder.start(this));
   }
 
-  private record Flush(Snapshot snapshot, List<Runnable> actions) {}
+  private Listener getListener() {
+    return Objects.requireNonNull(listener);
+  }
+
+  private record Flush(Snapshot snapshot, FlushOutput output, List<Runnable> actions) {}
 }

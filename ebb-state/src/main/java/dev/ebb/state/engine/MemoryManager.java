@@ -2,6 +2,7 @@ package dev.ebb.state.engine;
 
 import dev.ebb.state.cache.SharedCache;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 
 /** Keeps the stores of an engine within its budget, by eviction, spills and backpressure. */
@@ -11,6 +12,10 @@ final class MemoryManager {
 
   /** The heap that fetched blocks take, over all stores. */
   private static final long MAX_FETCHED_BYTES = 16 << 20;
+
+  private static final Comparator<CachedTaskStore> SPILL_ORDER =
+      Comparator.comparing(CachedTaskStore::isStandby)
+          .thenComparingLong(CachedTaskStore::getDirtyBytes);
 
   private final SharedCache cache;
   private final long storeSpillBytes;
@@ -69,27 +74,34 @@ final class MemoryManager {
       pinnedBytes += store.getPinnedBytes();
     }
     isOverLimit = pinnedBytes > maxPinnedBytes;
+    if (isOverLimit) {
+      stores.stream()
+          .filter(store -> !isWritable(store))
+          .forEach(store -> store.evictIfOptional("its changes exceed its share of the cache"));
+    }
     stores.forEach(CachedTaskStore::wakeWriters);
   }
 
-  /** Spills the largest stores, which gives the fewest runs. */
+  /** Spills the largest stores, which gives the fewest runs, and standbys before the others. */
   private void spillStores() {
     while (true) {
       long totalBytes = 0;
-      long largestBytes = getShareBytes() / 2;
-      CachedTaskStore largest = null;
       for (CachedTaskStore store : stores) {
-        long dirtyBytes = store.getDirtyBytes();
-        totalBytes += dirtyBytes;
-        if (dirtyBytes > largestBytes && store.canSpill()) {
-          largest = store;
-          largestBytes = dirtyBytes;
+        totalBytes += store.getDirtyBytes();
+      }
+      long minBytes = totalBytes > totalSpillBytes ? getShareBytes() / 2 + 1 : storeSpillBytes;
+      CachedTaskStore selected = null;
+      for (CachedTaskStore store : stores) {
+        if (store.getDirtyBytes() >= Math.max(minBytes, 1)
+            && store.canSpill()
+            && (selected == null || SPILL_ORDER.compare(store, selected) > 0)) {
+          selected = store;
         }
       }
-      if (largest == null || (largestBytes < storeSpillBytes && totalBytes <= totalSpillBytes)) {
+      if (selected == null) {
         return;
       }
-      largest.spill();
+      selected.spill();
     }
   }
 

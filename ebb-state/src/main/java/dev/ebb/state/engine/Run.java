@@ -4,7 +4,6 @@ import dev.ebb.api.codec.Bytes;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.ObjectRange;
 import dev.ebb.state.RunFile;
-import dev.ebb.state.format.KeyHash;
 import dev.ebb.state.format.RunIndex;
 import dev.ebb.state.storage.LocalFile;
 import dev.ebb.state.storage.PeerClient;
@@ -22,10 +21,9 @@ final class Run {
 
   final RunIndex index;
   final LocalFile localFile;
-  final long nameHash;
   final DownloadDemand demand = new DownloadDemand();
 
-  /** Only its location changes. */
+  /** Only its location changes, and its name until it is uploaded. */
   volatile RunFile file;
 
   /** The length of the local file's prefix, in blocks, that is not known to be damaged. */
@@ -54,8 +52,6 @@ final class Run {
     this.file = file;
     this.index = index;
     this.localFile = localFile;
-    Bytes name = Bytes.encodeUtf8(file.name());
-    nameHash = KeyHash.compute(name.array(), name.offset(), name.length(), file.indexChecksum());
   }
 
   static List<RunFile> listFiles(List<Run> runs) {
@@ -73,6 +69,14 @@ final class Run {
       }
     }
     return false;
+  }
+
+  /** Returns a run that retains the same local file, and that no pending work refers to. */
+  Run copy(RunFile newFile) {
+    localFile.retain();
+    var copy = new Run(newFile, index, localFile);
+    copy.localBlockCount = localBlockCount;
+    return copy;
   }
 
   boolean isLocal() {

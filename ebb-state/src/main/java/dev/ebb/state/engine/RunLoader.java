@@ -29,14 +29,10 @@ final class RunLoader {
   private int pendingCount;
 
   /** Creates a loader that gives up once {@code result} is done, and may make it fail. */
-  RunLoader(
-      StateServices services,
-      @Nullable PeerClient peer,
-      AsyncSemaphore diskPermits,
-      CompletableFuture<?> result) {
+  RunLoader(StateServices services, @Nullable PeerClient peer, CompletableFuture<?> result) {
     this.services = services;
     this.peer = peer;
-    this.diskPermits = diskPermits;
+    diskPermits = services.indexReadPermits();
     this.result = result;
   }
 

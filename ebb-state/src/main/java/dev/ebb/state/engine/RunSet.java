@@ -13,8 +13,11 @@ import org.jspecify.annotations.Nullable;
 final class RunSet {
   private static final long MAX_FIRST_NUMBER = 1L << 48;
 
-  /** The previous owner, which probably has the files. */
-  final @Nullable PeerClient peer;
+  /** The epoch of a standby, which is below that of any owner. */
+  static final int STANDBY_EPOCH = 0;
+
+  /** The previous owner, or a standby's present one, which probably has the files. */
+  @Nullable PeerClient peer;
 
   private final TaskId task;
   private final AtomicLong nextNumber;
@@ -48,20 +51,42 @@ final class RunSet {
   }
 
   void append(List<Run> newRuns) {
+    claimRuns(newRuns);
     replace(runs.size(), runs.size(), newRuns);
   }
 
-  /** Replaces a half-open range of runs, and discards their local files. */
+  /** Replaces a half-open range of runs, and discards the local files of those that go. */
   void replace(int start, int end, List<Run> replacements) {
     var updated = new ArrayList<>(runs);
     for (Run run : runs.subList(start, end)) {
-      run.isReleased = true;
-      run.localFile.discard();
+      if (!replacements.contains(run)) {
+        run.isReleased = true;
+        run.localFile.discard();
+      }
     }
     updated.subList(start, end).clear();
     updated.addAll(start, replacements);
     runs = List.copyOf(updated);
     sizeBytes = Run.sumSizes(runs);
+  }
+
+  /** Returns a run that shares the local file of {@code run}, and is not uploaded. */
+  Run copyLocalRun(Run run) {
+    Run copy = run.copy(run.file.withName(createName()));
+    copy.localBlockCount = run.index.getBlockCount();
+    return copy;
+  }
+
+  /**
+   * Names those of {@code candidates} that are not uploaded after the present epoch. An earlier
+   * owner may still be deleting the objects of the epochs before its own.
+   */
+  void claimRuns(List<Run> candidates) {
+    for (Run run : candidates) {
+      if (!run.isUploaded && !run.file.name().startsWith(getPrefix() + epoch + "-")) {
+        run.file = run.file.withName(createName());
+      }
+    }
   }
 
   /** Returns a new name for a run. Any thread may call it. */

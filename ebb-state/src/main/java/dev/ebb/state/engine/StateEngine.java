@@ -8,11 +8,15 @@ import dev.ebb.cluster.io.Disk;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.Network;
 import dev.ebb.cluster.io.ObjectStore;
+import dev.ebb.state.ChangeFeed;
 import dev.ebb.state.RunFile;
+import dev.ebb.state.StandbyStore;
+import dev.ebb.state.StoredState;
 import dev.ebb.state.TaskStore;
 import dev.ebb.state.UploadBacklog;
 import dev.ebb.state.cache.SharedCache;
 import dev.ebb.state.cache.TaskCache;
+import dev.ebb.state.standby.HeapBudget;
 import dev.ebb.state.storage.AsyncSemaphore;
 import dev.ebb.state.storage.Background;
 import dev.ebb.state.storage.Bundle;
@@ -26,6 +30,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -49,7 +54,6 @@ public final class StateEngine implements AutoCloseable {
   private final MemoryManager memory;
   private final Downloader downloader;
   private final DiskReclaimer reclaimer;
-  private final AsyncSemaphore indexReadPermits = new AsyncSemaphore(MAX_INDEX_READ_COUNT);
   private final Cancellable listener;
   private final Cancellable ticker;
   private boolean isClosed;
@@ -93,9 +97,11 @@ public final class StateEngine implements AutoCloseable {
             new AsyncSemaphore(MAX_FLUSH_COUNT),
             new AsyncSemaphore(MAX_MERGE_COUNT),
             new AsyncSemaphore(MAX_UPLOAD_COUNT),
+            new AsyncSemaphore(MAX_INDEX_READ_COUNT),
             new AsyncSemaphore(MAX_WORKING_SET_READ_COUNT),
             new AtomicLong(),
             new AtomicLong(),
+            new HeapBudget(StateServices.getLargeRunBytes(maxRunBytes)),
             new ParallelAccess(cache),
             maxRunBytes);
     memory = new MemoryManager(cache, cacheBytes);
@@ -114,23 +120,22 @@ public final class StateEngine implements AutoCloseable {
    */
   public CompletableFuture<TaskStore> open(
       TaskId task, int epoch, List<RunFile> runs, @Nullable Address peer) {
-    if (isClosed) {
-      throw new IllegalStateException("state engine is closed");
-    }
-    var result = new CompletableFuture<TaskStore>();
-    PeerClient client = peer == null ? null : services.remoteReader().getPeer(peer);
-    new RunLoader(services, client, indexReadPermits, result)
-        .load(
-            runs,
-            loaded -> {
-              var runSet = new RunSet(task, epoch, loaded, client, services.loop().getRandom());
-              var store =
-                  new CachedTaskStore(services, memory, downloader, new TaskCache(cache), runSet);
-              memory.addStore(store);
-              services.files().discardUnusedFiles(RunSet.getPrefix(task));
-              result.complete(store);
-            });
-    return result;
+    return openStore(task, epoch, new StoredState(runs, List.of()), peer, store -> store);
+  }
+
+  /**
+   * Like {@link #open}, for a standby whose first chunks are the seed of a {@link ChangeFeed}.
+   *
+   * @param base the feed's {@linkplain ChangeFeed#getBase base}
+   */
+  public CompletableFuture<StandbyStore> openStandby(
+      TaskId task, StoredState base, @Nullable Address owner) {
+    return openStore(
+        task,
+        RunSet.STANDBY_EPOCH,
+        base,
+        owner,
+        store -> store.startStandby(/* awaitsSeed= */ true));
   }
 
   /** Uploads a finished bundle, with retries, and then runs {@code onUploaded}. */
@@ -195,6 +200,31 @@ public final class StateEngine implements AutoCloseable {
     services.remoteReader().close();
     memory.listStores().forEach(CachedTaskStore::close);
     services.files().close();
+  }
+
+  private <T> CompletableFuture<T> openStore(
+      TaskId task,
+      int epoch,
+      StoredState base,
+      @Nullable Address peer,
+      Function<CachedTaskStore, T> initializer) {
+    if (isClosed) {
+      throw new IllegalStateException("state engine is closed");
+    }
+    var result = new CompletableFuture<T>();
+    PeerClient client = peer == null ? null : services.remoteReader().getPeer(peer);
+    new RunLoader(services, client, result)
+        .load(
+            base.runs(),
+            loaded -> {
+              var runSet = new RunSet(task, epoch, loaded, client, services.loop().getRandom());
+              var layers = StoreLayers.create(services, new TaskCache(cache), runSet, base);
+              var store = new CachedTaskStore(services, memory, downloader, layers);
+              memory.addStore(store);
+              services.files().discardUnusedFiles(RunSet.getPrefix(task));
+              result.complete(initializer.apply(store));
+            });
+    return result;
   }
 
   private void onTick() {

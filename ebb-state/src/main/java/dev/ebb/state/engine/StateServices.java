@@ -3,6 +3,7 @@ package dev.ebb.state.engine;
 import dev.ebb.cluster.background.BackgroundScheduler;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.ObjectStore;
+import dev.ebb.state.standby.HeapBudget;
 import dev.ebb.state.storage.AsyncSemaphore;
 import dev.ebb.state.storage.Background;
 import dev.ebb.state.storage.LocalFiles;
@@ -26,13 +27,19 @@ record StateServices(
     AsyncSemaphore flushPermits,
     AsyncSemaphore mergePermits,
     AsyncSemaphore uploadPermits,
+    AsyncSemaphore indexReadPermits,
     AsyncSemaphore workingSetReadPermits,
     AtomicLong unbundledWorkingSetBytes,
     AtomicLong workingSetHeapBytes,
+    HeapBudget deltaBudget,
     ParallelAccess parallelAccess,
     int maxRunBytes) {
   /** Returns the size from which a run is an object by itself: 8 MiB, except in tests. */
   int getLargeRunBytes() {
+    return getLargeRunBytes(maxRunBytes);
+  }
+
+  static int getLargeRunBytes(int maxRunBytes) {
     return maxRunBytes / 32;
   }
 }

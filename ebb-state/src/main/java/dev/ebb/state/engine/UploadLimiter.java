@@ -62,9 +62,7 @@ final class UploadLimiter {
 
   /** Adds a store. {@code writtenBytes} returns the size of its dirty entries and all flushes. */
   Account openAccount(LongSupplier writtenBytes) {
-    var account = new Account(writtenBytes);
-    accounts.add(account);
-    return account;
+    return new Account(writtenBytes);
   }
 
   /** Call it once a second. */
@@ -124,6 +122,12 @@ final class UploadLimiter {
 
     private Account(LongSupplier writtenBytes) {
       this.writtenBytes = writtenBytes;
+    }
+
+    /** Has the writes after the first {@code endBytes} count toward the worker's backlog. */
+    void activate(long endBytes) {
+      uploadedBytes = endBytes;
+      accounts.add(this);
     }
 
     UploadBacklog getBacklog() {

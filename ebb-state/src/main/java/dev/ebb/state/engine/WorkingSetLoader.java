@@ -2,7 +2,6 @@ package dev.ebb.state.engine;
 
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Encoder;
-import dev.ebb.cluster.io.ObjectFormat;
 import dev.ebb.cluster.io.ObjectRange;
 import dev.ebb.state.TransferPacer;
 import dev.ebb.state.cache.TaskCache;
@@ -11,24 +10,18 @@ import dev.ebb.state.format.EntryCursor;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Reads the {@link WorkingSet} of a task's previous owner. It skips what it cannot read. */
 final class WorkingSetLoader {
-  private static final Logger LOG = LoggerFactory.getLogger(WorkingSetLoader.class);
-
-  private final StateServices services;
+  private final WorkingSetReader reader;
   private final MemoryManager memory;
   private final TaskCache cache;
   private final WorkingSet workingSet;
-  private Runnable onIdle = () -> {};
-  private int pendingReadCount;
   private boolean areRunsUnchanged = true;
 
   WorkingSetLoader(
       StateServices services, MemoryManager memory, TaskCache cache, WorkingSet workingSet) {
-    this.services = services;
+    reader = new WorkingSetReader(services);
     this.memory = memory;
     this.cache = cache;
     this.workingSet = workingSet;
@@ -36,22 +29,22 @@ final class WorkingSetLoader {
 
   /** Inherits the parts that {@code directory} lists, without reading them. */
   void loadDirectory(ObjectRange directory, Runnable onDone) {
-    onIdle = onDone;
-    readObject(directory, WorkingSetFormat.DIRECTORY, workingSet::inheritParts);
+    reader.setIdleListener(onDone);
+    reader.readObject(directory, WorkingSetFormat.DIRECTORY, workingSet::inheritParts);
   }
 
   /**
    * Also caches their entries. {@code directory} must be from the checkpoint of the task's runs.
    */
   void loadEntries(ObjectRange directory, Runnable onDone) {
-    onIdle = onDone;
-    readObject(
+    reader.setIdleListener(onDone);
+    reader.readObject(
         directory,
         WorkingSetFormat.DIRECTORY,
         parts -> {
           workingSet.inheritParts(parts);
           parts.forEach(
-              part -> readObject(part.range(), WorkingSetFormat.PART, this::cacheEntries));
+              part -> reader.readObject(part.range(), WorkingSetFormat.PART, this::cacheEntries));
         });
   }
 
@@ -72,13 +65,13 @@ final class WorkingSetLoader {
       return;
     }
     ObjectRange range = parts.next().range();
-    onIdle = onDone;
+    reader.setIdleListener(onDone);
     Consumer<Bytes> onRead =
         entries -> {
           cacheEntries(entries);
-          onIdle = () -> importParts(parts, pacer, onDone);
+          reader.setIdleListener(() -> importParts(parts, pacer, onDone));
         };
-    pacer.submitStep(range.length(), () -> readObject(range, WorkingSetFormat.PART, onRead));
+    pacer.submitStep(range.length(), () -> reader.readObject(range, WorkingSetFormat.PART, onRead));
   }
 
   private void cacheEntries(Bytes entries) {
@@ -93,34 +86,6 @@ final class WorkingSetLoader {
         cache.find(key); // Its first read is past, so it starts no read-ahead.
         memory.enforceBudgetIfGrown();
       }
-    }
-  }
-
-  private <T> void readObject(ObjectRange range, ObjectFormat<T> format, Consumer<T> consumer) {
-    pendingReadCount++;
-    services.workingSetReadPermits().acquire(() -> startRead(range, format, consumer));
-  }
-
-  private <T> void startRead(ObjectRange range, ObjectFormat<T> format, Consumer<T> consumer) {
-    services
-        .background()
-        .runAtPriority(
-            /* isUrgent= */ false,
-            () -> format.decode(range.readContent(services.objectStore())),
-            content -> {
-              consumer.accept(content);
-              finishRead();
-            },
-            failure -> {
-              LOG.warn("Continuing without the working set in {}: {}", range, failure.toString());
-              finishRead();
-            });
-  }
-
-  private void finishRead() {
-    services.workingSetReadPermits().release();
-    if (--pendingReadCount == 0) {
-      onIdle.run();
     }
   }
 }

@@ -76,6 +76,12 @@ public final class EntryCursor {
     target.writeRaw(array, start, getEntryBytes());
   }
 
+  /** Replaces the content of {@code target} with the current key. */
+  public void copyKey(Encoder target) {
+    target.clear();
+    target.writeRaw(array, keyOffset, keyLength);
+  }
+
   public long computeHash() {
     return KeyOrder.computeHash(array, keyOffset, keyLength);
   }

@@ -3,8 +3,10 @@ package dev.ebb.state.offline;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.cluster.io.ObjectRange;
+import dev.ebb.state.ChangeFeed;
 import dev.ebb.state.KeyBatch;
 import dev.ebb.state.PrefixScan;
+import dev.ebb.state.StandbyStore;
 import dev.ebb.state.StateExport;
 import dev.ebb.state.StoredState;
 import dev.ebb.state.TaskStore;
@@ -156,6 +158,26 @@ public abstract class SynchronousTaskStore implements TaskStore {
 
   @Override
   public CompletableFuture<StoredState> checkpoint(Bundle bundle) {
+    throw createNoFilesException();
+  }
+
+  @Override
+  public void confirmCheckpoint(StoredState state) {
+    throw createNoFilesException();
+  }
+
+  @Override
+  public Optional<ChangeFeed> openChangeFeed() {
+    throw createNoFilesException();
+  }
+
+  @Override
+  public ChangeFeed resumeChangeFeed() {
+    throw createNoFilesException();
+  }
+
+  @Override
+  public Optional<StandbyStore> demote() {
     throw createNoFilesException();
   }
 

@@ -97,7 +97,8 @@ public final class PeerClient implements Receiver<PeerMessage> {
     return latency;
   }
 
-  void forgetMissingFiles() {
+  /** Call it when the peer may have received further files. */
+  public void forgetMissingFiles() {
     missingFiles.clear();
   }
 

@@ -118,7 +118,9 @@ final class StoreClient {
   }
 
   List<RunFile> checkpoint() {
-    return simulation.await(startCheckpoint()).runs();
+    StoredState state = simulation.await(startCheckpoint());
+    store.confirmCheckpoint(state);
+    return state.runs();
   }
 
   CompletableFuture<StoredState> startCheckpoint() {

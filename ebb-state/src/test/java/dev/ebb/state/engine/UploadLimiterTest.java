@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.ebb.simulation.Simulation;
 import dev.ebb.state.UploadBacklog;
 import java.time.Duration;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -15,7 +16,7 @@ final class UploadLimiterTest {
   private final UploadLimiter limiter =
       new UploadLimiter(simulation.addMachine("worker").getLoop(), 1024 * MEBIBYTE);
   private long writtenBytes;
-  private final UploadLimiter.Account account = limiter.openAccount(() -> writtenBytes);
+  private final UploadLimiter.Account account = openAccount(() -> writtenBytes);
 
   /** Makes the limit 42 MiB. */
   @BeforeEach
@@ -50,7 +51,7 @@ final class UploadLimiterTest {
 
   @Test
   void backlogOfAnotherStoreDoesNotThrottleOneWithinItsShare() {
-    limiter.openAccount(() -> 500 * MEBIBYTE).startUpload();
+    openAccount(() -> 500 * MEBIBYTE).startUpload();
 
     assertThat(countRefusedWrites(10, 2 * MEBIBYTE)).isZero();
   }
@@ -87,5 +88,11 @@ final class UploadLimiterTest {
       }
     }
     return refusedCount;
+  }
+
+  private UploadLimiter.Account openAccount(LongSupplier byteCount) {
+    UploadLimiter.Account opened = limiter.openAccount(byteCount);
+    opened.activate(0);
+    return opened;
   }
 }

@@ -112,6 +112,7 @@ final class CheckpointRound {
             command,
             () -> {
               collector.recordCommit(entry);
+              checkpointer.getOwnedTask().getTask().getStore().confirmCheckpoint(state);
               checkpointer.recordManifest(location.toString(), manifest);
             }));
   }

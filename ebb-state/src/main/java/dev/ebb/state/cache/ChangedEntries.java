@@ -1,0 +1,53 @@
+package dev.ebb.state.cache;
+
+import dev.ebb.api.codec.Encoder;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The dirty entries of a task that have changed since a mark. An owner marks what it has sent, and
+ * a standby what a checkpoint contains. A flush takes all of them. Use it between transactions.
+ */
+public final class ChangedEntries {
+  private static final int PIECE_BYTES = 32 << 10;
+
+  private final DirtyList dirty;
+
+  ChangedEntries(DirtyList dirty) {
+    this.dirty = dirty;
+  }
+
+  /** Returns their size in the cache, which exceeds that of their encoding. */
+  public long getByteCount() {
+    return dirty.getUnexportedBytes();
+  }
+
+  /** Encodes them into pieces of about 32 KiB, and sets the mark. */
+  public List<Encoder> takeEntries() {
+    var pieces = new ArrayList<Encoder>();
+    int index = dirty.getExportedCount();
+    while (index < dirty.getEntryCount()) {
+      var piece = new Encoder((int) Math.min(getByteCount(), PIECE_BYTES + PIECE_BYTES / 8));
+      while (index < dirty.getEntryCount() && piece.getSize() < PIECE_BYTES) {
+        CacheEntry.encode(dirty.getEntry(index++), piece);
+      }
+      pieces.add(piece);
+    }
+    setMark();
+    return pieces;
+  }
+
+  public void setMark() {
+    dirty.markAllExported();
+  }
+
+  /** Counts all dirty entries as changed. */
+  public void clearMark() {
+    dirty.resetExport();
+  }
+
+  /** Makes the other dirty entries clean, because the task's runs now hold their values. */
+  public void cleanUnchangedEntries() {
+    dirty.removeExported();
+  }
+}
