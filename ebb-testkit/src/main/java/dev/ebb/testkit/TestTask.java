@@ -87,7 +87,9 @@ final class TestTask {
     if (block.sourceReport != null) {
       executor.offerSender(block.sourceReport);
     } else if (!block.messages.isEmpty()) {
-      executor.offerSender(new BatchSender.Producer(/* id= */ 0, block.timeMs));
+      executor.offerSender(
+          new BatchSender.Producer(
+              BatchSender.Producer.IN_PROCESS_ID, block.timeMs, /* activeDurationMs= */ 0));
     }
     block.messages.forEach(executor::offerMessage);
     block.handoffs.forEach(

@@ -12,6 +12,8 @@ final class LineChunker {
   /** Whole lines, and the number of the first. */
   record Chunk(byte[] text, long firstLineNumber) {}
 
+  static final int MAX_CHUNK_BYTES = 4 * JsonLines.MAX_LINE_BYTES;
+
   private static final int MIN_TARGET_BYTES = 16 << 10;
   private static final int TARGET_BYTES_PER_LINE = 16;
 
@@ -19,7 +21,7 @@ final class LineChunker {
   private static final Duration TARGET_DURATION = Duration.ofSeconds(1);
 
   private final InputStream input;
-  private final byte[] buffer = new byte[4 * JsonLines.MAX_LINE_BYTES];
+  private final byte[] buffer = new byte[MAX_CHUNK_BYTES];
   private int targetBytes = 4 * MIN_TARGET_BYTES;
   private int length;
   private long lineNumber = 1;

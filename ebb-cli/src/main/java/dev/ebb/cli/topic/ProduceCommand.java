@@ -44,8 +44,8 @@ public final class ProduceCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    // Unlike Files.newInputStream, this can tell how much a named pipe has available.
-    try (InputStream input = file == null ? System.in : new FileInputStream(file.toFile());
+    try (InputStream source = file == null ? System.in : new FileInputStream(file.toFile());
+        var input = new ReadAheadInputStream(source, LineChunker.MAX_CHUNK_BYTES);
         var client = new RetryingClient(urlOption.createClient())) {
       System.out.println(
           "wrote " + sendLines(new LineChunker(input), client) + " records to " + topic);

@@ -1,10 +1,12 @@
 package dev.ebb.runtime.eventtime;
 
+import dev.ebb.api.Message;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
+import java.util.List;
 
 /** Who has sent all records of a batch. */
 public sealed interface BatchSender permits SourceReport, BatchSender.Producer {
@@ -13,12 +15,28 @@ public sealed interface BatchSender permits SourceReport, BatchSender.Producer {
    *
    * @param id its producer id, or else a number for its connection
    * @param timestampMs the timestamp of the batch's last record, or a negative number
+   * @param activeDurationMs the span of the batch's timestamps, less the longest gap between them
    */
-  record Producer(long id, long timestampMs) implements BatchSender {
+  record Producer(long id, long timestampMs, long activeDurationMs) implements BatchSender {
+    /** The id of the test driver, which no network fault can cut off. */
+    public static final long IN_PROCESS_ID = -1;
+
     private static final Codec<Producer> CODEC = Codecs.ofRecord(Producer.class);
 
     /** A report starts with its source's id, which is never this one. */
     private static final long MARKER = -1;
+
+    /** Describes a batch of the non-empty {@code messages}. */
+    public static Producer of(long id, List<Message> messages) {
+      long firstMs = messages.getFirst().timestampMs();
+      long previousMs = firstMs;
+      long maxGapMs = 0;
+      for (Message message : messages) {
+        maxGapMs = Math.max(maxGapMs, message.timestampMs() - previousMs);
+        previousMs = message.timestampMs();
+      }
+      return new Producer(id, previousMs, Math.max(0, previousMs - firstMs - maxGapMs));
+    }
   }
 
   static BatchSender decodeSender(Bytes encoded) {

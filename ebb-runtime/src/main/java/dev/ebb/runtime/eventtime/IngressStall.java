@@ -7,8 +7,9 @@ import java.util.List;
  * confirms that the task has taken all that they sent.
  *
  * @param startTimeMs the task time up to which no record was held back
+ * @param endTimeMs the last task time at which it held one back
  * @param durationMs the part of the time since the previous block that does not count as available
- * @param delayedProducerIds the producers that wait for an answer
+ * @param delayedProducerIds the producers that wait for an answer, or have got one late
  * @param refusedProducerIds the producers that must send a batch again
  * @param resetDelayMs 0, or how long after a disconnection's start the nodes of the previous owners
  *     have just rejoined, which ends all connections to them
@@ -16,6 +17,7 @@ import java.util.List;
 public record IngressStall(
     Kind kind,
     long startTimeMs,
+    long endTimeMs,
     long durationMs,
     List<Long> delayedProducerIds,
     List<Long> refusedProducerIds,
@@ -30,9 +32,20 @@ public record IngressStall(
     DISCONNECTION
   }
 
+  IngressStall withStartTime(long timeMs) {
+    return new IngressStall(
+        kind, timeMs, endTimeMs, durationMs, delayedProducerIds, refusedProducerIds, resetDelayMs);
+  }
+
   /** Returns a stall that has lasted from {@code startTimeMs} to {@code endTimeMs}. */
   public static IngressStall of(Kind kind, long startTimeMs, long endTimeMs) {
     return new IngressStall(
-        kind, startTimeMs, endTimeMs - startTimeMs, List.of(), List.of(), /* resetDelayMs= */ 0);
+        kind,
+        startTimeMs,
+        endTimeMs,
+        endTimeMs - startTimeMs,
+        List.of(),
+        List.of(),
+        /* resetDelayMs= */ 0);
   }
 }

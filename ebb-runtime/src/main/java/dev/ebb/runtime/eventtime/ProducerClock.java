@@ -25,7 +25,7 @@ record ProducerClock(
   static final long MAX_BATCH_INTERVAL_MS = 2000;
 
   /** Covers a producer's linger time and a flush interval. */
-  private static final long MAX_CURRENT_LAG_MS = 500;
+  static final long MAX_CURRENT_LAG_MS = 500;
 
   private static final long MIN_RETENTION_MS = 60_000;
   private static final long LONG_RETENTION_MS = 86_400_000;

@@ -29,7 +29,7 @@ public final class ProducerTracker {
   /** librdkafka's default {@code socket.timeout.ms}, for which it waits for a silent worker. */
   private static final long MAX_REQUEST_TIMEOUT_MS = 60_000;
 
-  private static final long RECONNECT_TIMEOUT_MS = MAX_REQUEST_TIMEOUT_MS + MAX_BACKOFF_MS;
+  static final long RECONNECT_TIMEOUT_MS = MAX_REQUEST_TIMEOUT_MS + MAX_BACKOFF_MS;
 
   /**
    * A producer that one partition has held back may have a backlog for others, which have seen no
@@ -73,8 +73,11 @@ public final class ProducerTracker {
                           .mapToLong(clock -> clock.lastBatchMs() + old.offsetMs))
               .max()
               .orElse(Hold.NO_LIMIT);
-      return new State(
-          UNSTARTED, 0, 0, 0, Map.of(), Map.of(MAX_BACKOFF_MS, new Hold(eventTimeMs, sendTimeMs)));
+      return awaitProducers(new Hold(eventTimeMs, sendTimeMs));
+    }
+
+    static State awaitProducers(Hold hold) {
+      return new State(UNSTARTED, 0, 0, 0, Map.of(), Map.of(MAX_BACKOFF_MS, hold));
     }
   }
 
@@ -179,6 +182,12 @@ public final class ProducerTracker {
       merged = merged.mergeHold(clock.getHold(settings, availableMs));
     }
     return merged;
+  }
+
+  /** Returns whether a stall may have left the producer with a backlog that it has not sent. */
+  boolean isAwaited(long producerId) {
+    ProducerClock clock = clocksById.get(producerId);
+    return clock != null && clock.findRecovery(getAvailableMs()) != null;
   }
 
   /** Describes the wait after a stall at the task time {@code timeMs}, if there is one. */

@@ -25,7 +25,7 @@ final class EventTimeOperator extends Operator {
   WatermarkSource createWatermarkSource() {
     return chain.follows(ReplayRules.WATERMARK_HANDOFFS)
         ? new ReplayedEventTimeSource(chain, stage.name(), settings, times)
-        : new EventTimeSource(chain, stage.name(), settings, times);
+        : new EventTimeSource(chain, stage, settings, times);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package dev.ebb.runtime.operator;
 
 import dev.ebb.api.EventTimeSettings;
+import dev.ebb.api.Stage;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.cluster.control.TaskProgress;
 import dev.ebb.runtime.eventtime.BatchTimes;
@@ -10,8 +11,10 @@ import dev.ebb.runtime.eventtime.PartitionWatermark;
 import dev.ebb.runtime.eventtime.compat.LegacyPartitionProgress;
 import dev.ebb.runtime.keyed.TaskValue;
 import dev.ebb.runtime.watermark.Watermark;
+import dev.ebb.runtime.watermark.WatermarkPaths;
 import java.util.Collection;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Connects a {@link PartitionWatermark} to its task. */
 final class EventTimeSource implements PartitionSource {
@@ -25,15 +28,22 @@ final class EventTimeSource implements PartitionSource {
   private final EventTimeSettings settings;
   private final BatchTimes times;
   private final TaskValue<PartitionProgress> progress;
+
+  /** Null unless the stage leads to a join: event times, like timestamps, can hide a backlog. */
+  private final @Nullable InputConfirmation joinInput;
+
   private PartitionWatermark partition;
 
-  EventTimeSource(
-      ChainContext chain, String stageName, EventTimeSettings settings, BatchTimes times) {
+  EventTimeSource(ChainContext chain, Stage stage, EventTimeSettings settings, BatchTimes times) {
     this.chain = chain;
     this.settings = settings;
     this.times = times;
     progress =
-        new TaskValue<>(chain.state, TABLE_PREFIX + stageName, CODEC, PartitionProgress.INITIAL);
+        new TaskValue<>(chain.state, TABLE_PREFIX + stage.name(), CODEC, PartitionProgress.INITIAL);
+    joinInput =
+        WatermarkPaths.leadsToJoin(stage, chain.topology.graph())
+            ? new InputConfirmation(chain, stage.name())
+            : null;
     partition = new PartitionWatermark(settings, PartitionProgress.INITIAL, chain.timeMs);
   }
 
@@ -54,24 +64,35 @@ final class EventTimeSource implements PartitionSource {
   @Override
   public Watermark loadWatermark() {
     partition = new PartitionWatermark(settings, progress.get(), chain.timeMs);
+    if (joinInput != null) {
+      joinInput.loadWatermark();
+    }
     return progress.get().merged().current();
   }
 
   @Override
   public void applyStall(IngressStall stall) {
     partition.applyStall(stall, chain.timeMs);
+    if (joinInput != null) {
+      joinInput.applyStall(stall);
+    }
   }
 
   @Override
   public Watermark updateWatermark() {
     Watermark watermark = partition.applyUpdate(chain.createPartitionUpdate(times));
     times.clear();
-    return watermark;
+    return joinInput == null
+        ? watermark
+        : watermark.limitConfirmedTime(joinInput.updateWatermark().confirmedTimeMs());
   }
 
   @Override
   public void finishBlock() {
     progress.set(partition.takeSnapshot());
+    if (joinInput != null) {
+      joinInput.finishBlock();
+    }
   }
 
   @Override
@@ -86,7 +107,8 @@ final class EventTimeSource implements PartitionSource {
 
   @Override
   public long getUpdateTimeMs() {
-    return progress.peek() == null ? 0 : partition.getUpdateTimeMs();
+    long timeMs = progress.peek() == null ? 0 : partition.getUpdateTimeMs();
+    return joinInput == null ? timeMs : Math.min(timeMs, joinInput.getUpdateTimeMs());
   }
 
   TaskProgress.Tracker describeTracker(List<Integer> readerIndexes, long nowMs) {

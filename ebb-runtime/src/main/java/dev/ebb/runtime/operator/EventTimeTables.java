@@ -16,7 +16,7 @@ public final class EventTimeTables {
 
   public static boolean containsTable(String tableName) {
     return tableName.equals(SourceTable.TABLE_NAME)
-        || tableName.equals(InputConfirmation.TABLE_NAME)
+        || tableName.startsWith(InputConfirmation.TABLE_PREFIX)
         || tableName.startsWith(EventTimeSource.TABLE_PREFIX)
         || tableName.startsWith(WatermarkMerger.TABLE_PREFIX)
         || tableName.startsWith(WatermarkBroadcaster.TABLE_PREFIX);
@@ -33,7 +33,7 @@ public final class EventTimeTables {
       int oldShardCount,
       int shard,
       int shardCount) {
-    if (tableName.equals(InputConfirmation.TABLE_NAME)) {
+    if (tableName.startsWith(InputConfirmation.TABLE_PREFIX)) {
       return Optional.of(InputConfirmation.mergeStoredValues(valuesByOldShard.values()));
     }
     if (tableName.startsWith(WatermarkBroadcaster.TABLE_PREFIX)) {

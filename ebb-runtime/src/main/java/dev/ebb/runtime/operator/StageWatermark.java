@@ -142,7 +142,7 @@ sealed class StageWatermark permits ReplayedStageWatermark {
       return eventTime.createWatermarkSource();
     }
     return operator.stage.isTopic()
-        ? new InputConfirmation(chain)
+        ? new InputConfirmation(chain, /* tableSuffix= */ "")
         : new WatermarkMerger(chain, operator.stage, earlierTimerOperators);
   }
 

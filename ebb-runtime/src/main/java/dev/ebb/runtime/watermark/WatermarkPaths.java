@@ -13,6 +13,14 @@ import java.util.Set;
 public final class WatermarkPaths {
   private WatermarkPaths() {}
 
+  /** Returns whether a join reads the confirmations of {@code stage}, which tracks event time. */
+  public static boolean leadsToJoin(Stage stage, StageGraph graph) {
+    List<Set<Integer>> originsByStage = listOrigins(graph);
+    return graph.getStages().stream()
+        .anyMatch(
+            each -> each.isJoin() && originsByStage.get(each.index()).contains(stage.index()));
+  }
+
   /** Returns the edges whose watermarks {@code stage} merges. */
   public static List<Edge> listIncomingEdges(Stage stage, StageGraph graph) {
     return graph.getEdges().stream()

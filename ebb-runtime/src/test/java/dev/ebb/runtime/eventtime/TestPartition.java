@@ -38,7 +38,7 @@ final class TestPartition {
   }
 
   void sendBatch(long producerId, long... eventTimesMs) {
-    runBlock(null, new BatchSender.Producer(producerId, timeMs), eventTimesMs);
+    runBlock(null, new BatchSender.Producer(producerId, timeMs, 0), eventTimesMs);
   }
 
   /** Lets {@code durationMs} pass, with a block at each time that the partition asks for. */
@@ -66,14 +66,15 @@ final class TestPartition {
 
   void resetConnections(long delayMs) {
     runBlock(
-        new IngressStall(IngressStall.Kind.BACKPRESSURE, timeMs, 0, List.of(), List.of(), delayMs),
+        new IngressStall(
+            IngressStall.Kind.BACKPRESSURE, timeMs, timeMs, 0, List.of(), List.of(), delayMs),
         null);
   }
 
   void refuseBatch(long producerId) {
     runBlock(
         new IngressStall(
-            IngressStall.Kind.BACKPRESSURE, timeMs, 0, List.of(), List.of(producerId), 0),
+            IngressStall.Kind.BACKPRESSURE, timeMs, timeMs, 0, List.of(), List.of(producerId), 0),
         null);
   }
 

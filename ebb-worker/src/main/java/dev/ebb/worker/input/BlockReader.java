@@ -224,9 +224,7 @@ public final class BlockReader {
           && executor.tracksProducers()
           && !decoded.isEmpty()
           && input instanceof Input.Produced produced) {
-        sender =
-            new BatchSender.Producer(
-                produced.batch().getSenderId(), decoded.getLast().timestampMs());
+        sender = BatchSender.Producer.of(produced.batch().getSenderId(), decoded);
       }
       if (decodeObserver != null) {
         decodeObserver.accept(decoded.stream().mapToLong(BlockReader::estimateHeapBytes).sum());

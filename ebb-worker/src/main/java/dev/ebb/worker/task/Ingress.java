@@ -38,9 +38,6 @@ final class Ingress {
    */
   private static final int EARLY_ROUND_COUNT = 6;
 
-  private static final long BLOCKING_DELAY_NANOS =
-      Duration.ofMillis(StallTracker.MAX_WAIT_MS).toNanos();
-
   private record Request(
       Input.Produced input, long arrivalNanos, Consumer<ProduceResult> callback) {
     /** A connector says itself when its sources are idle. */
@@ -65,6 +62,10 @@ final class Ingress {
   private final ArrayDeque<InTransit> inTransit = new ArrayDeque<>();
   private final DuplicateBatches duplicates = new DuplicateBatches();
   private final long creationNanos;
+
+  /** When a batch last waited for capacity. */
+  private long lastBlockedNanos;
+
   private long admittedRecords;
   private long latestTimestampMs;
   private int earlyRoundCount;
@@ -83,6 +84,7 @@ final class Ingress {
     this.outbox = outbox;
     this.stalls = stalls;
     creationNanos = services.loop().getNanoTime();
+    lastBlockedNanos = creationNanos - 1;
   }
 
   void offer(ProducerBatch batch, Consumer<ProduceResult> callback) {
@@ -106,6 +108,7 @@ final class Ingress {
         recordRefusal(waiting.getFirst());
         answer(waiting.removeFirst(), new ProduceResult.Refused());
       } else {
+        lastBlockedNanos = services.loop().getNanoTime();
         break;
       }
     }
@@ -153,18 +156,14 @@ final class Ingress {
     duplicates.redirectAll();
   }
 
-  /** Returns the ordinary producers that wait for capacity, or have long waited for an answer. */
-  List<Long> listDelayedProducerIds() {
+  /** Reports the unanswered batches that hold their producers back. */
+  void recordDelays() {
     Stream<Request> admitted =
         Stream.concat(
                 inTransit.stream().map(InTransit::request),
                 unprocessed.stream().map(Unprocessed::request))
-            .takeWhile(request -> getAgeNanos(request) > BLOCKING_DELAY_NANOS);
-    return Stream.concat(admitted, waiting.stream())
-        .filter(Request::isFromOrdinaryProducer)
-        .map(request -> request.input.batch().getSenderId())
-        .distinct()
-        .toList();
+            .takeWhile(this::isDelayed);
+    Stream.concat(admitted, waiting.stream()).forEach(this::recordDelay);
   }
 
   /** Returns the records admitted since the last call. */
@@ -221,6 +220,21 @@ final class Ingress {
     }
   }
 
+  /** Behind a full or throttled queue, even a quick answer comes at the rate of that queue. */
+  private boolean isDelayed(Request request) {
+    return outbox.isThrottling()
+        || lastBlockedNanos - request.arrivalNanos >= 0
+        || getAgeNanos(request) > THROTTLING_DELAY_NANOS;
+  }
+
+  private void recordDelay(Request request) {
+    if (request.isFromOrdinaryProducer()) {
+      long timeMs = inbox.readTimeMs(services.loop().getWallTimeMs());
+      long ageMs = Duration.ofNanos(getAgeNanos(request)).toMillis();
+      stalls.recordDelay(request.input.batch().getSenderId(), timeMs - ageMs, timeMs);
+    }
+  }
+
   private void measureBatch(Input.Produced input) {
     ProducerBatch batch = input.batch();
     SourcePayload source = SourcePayload.decode(batch);
@@ -242,6 +256,9 @@ final class Ingress {
   private void answer(Request request, ProduceResult result) {
     if (getAgeNanos(request) > THROTTLING_DELAY_NANOS) {
       services.metrics().addThrottledBatch();
+    }
+    if (isDelayed(request)) {
+      recordDelay(request);
     }
     request.callback.accept(result);
   }

@@ -6,18 +6,19 @@ import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Stream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Observes how a task holds its producers back, which its inputs do not show. */
 final class StallTracker {
-  /** A longer wait for a tick, for capacity or for an answer is a stall. */
-  static final long MAX_WAIT_MS = 500;
+  /** A longer wait for a tick or for capacity is a stall. */
+  private static final long MAX_WAIT_MS = 500;
 
-  /** Beyond this many refused producers, the next block waits for all. */
+  /** Beyond this many refused or delayed producers, the next block waits for all. */
   private static final int MAX_LISTED_PRODUCERS = 1024;
 
   private final LongSet refusedProducerIds = new LongLinkedOpenHashSet();
+  private final LongSet delayedProducerIds = new LongLinkedOpenHashSet();
 
   /** When the task could last admit a batch. */
   private long availableTimeMs;
@@ -27,6 +28,7 @@ final class StallTracker {
   // The stall that no block has logged yet, if its kind is not null.
   private @Nullable Kind kind;
   private long startTimeMs;
+  private long endTimeMs;
   private long durationMs;
   private long resetDelayMs;
 
@@ -47,7 +49,7 @@ final class StallTracker {
       availableTimeMs = timeMs;
       failoverTimeMs = lastBlockTimeMs;
       if (lastBlockTimeMs > 0) {
-        addStall(Kind.DISCONNECTION, lastBlockTimeMs, timeMs - lastBlockTimeMs);
+        addStall(Kind.DISCONNECTION, lastBlockTimeMs, timeMs, timeMs - lastBlockTimeMs);
       }
     }
   }
@@ -56,15 +58,17 @@ final class StallTracker {
    * Returns what the next owner must pass to {@link #recordMigration}. The delayed producers count
    * as refused, since their redirection may be the latest of many failures that extend a backoff.
    */
-  IngressStall createHandover(long lastBlockTimeMs, List<Long> delayedProducerIds) {
+  IngressStall createHandover(long lastBlockTimeMs) {
     recordStart(lastBlockTimeMs, lastBlockTimeMs);
     return new IngressStall(
         kind == Kind.DISCONNECTION ? kind : Kind.PAUSE,
         kind == null ? availableTimeMs : startTimeMs,
+        updateTimeMs,
         /* durationMs= */ 0,
         List.of(),
-        Stream.concat(refusedProducerIds.longStream().boxed(), delayedProducerIds.stream())
+        LongStream.concat(refusedProducerIds.longStream(), delayedProducerIds.longStream())
             .distinct()
+            .boxed()
             .toList(),
         /* resetDelayMs= */ 0);
   }
@@ -76,7 +80,7 @@ final class StallTracker {
     }
     availableTimeMs = handover.startTimeMs();
     updateTimeMs = Math.max(availableTimeMs, lastBlockTimeMs);
-    addStall(handover.kind(), handover.startTimeMs(), 0);
+    addStall(handover.kind(), handover.startTimeMs(), handover.endTimeMs(), 0);
     refusedProducerIds.addAll(handover.refusedProducerIds());
   }
 
@@ -86,12 +90,13 @@ final class StallTracker {
       addStall(
           hasDisconnectedClients ? Kind.DISCONNECTION : Kind.PAUSE,
           availableTimeMs,
+          timeMs,
           Math.max(0, stalledMs));
     }
     if (failoverTimeMs > 0 && haveOwnersRejoined != null && haveOwnersRejoined.getAsBoolean()) {
       haveOwnersRejoined = null;
       resetDelayMs = timeMs - failoverTimeMs;
-      addStall(Kind.BACKPRESSURE, timeMs, 0);
+      addStall(Kind.BACKPRESSURE, timeMs, timeMs, 0);
     }
     updateTimeMs = timeMs;
     if (canAdmitBatch && !hasDisconnectedClients) {
@@ -100,11 +105,20 @@ final class StallTracker {
   }
 
   void recordRefusal(long producerId) {
-    boolean isListed = refusedProducerIds.size() < MAX_LISTED_PRODUCERS;
-    if (isListed) {
-      refusedProducerIds.add(producerId);
-    }
-    addStall(isListed ? Kind.BACKPRESSURE : Kind.DISCONNECTION, updateTimeMs - MAX_WAIT_MS, 0);
+    listProducer(
+        refusedProducerIds,
+        producerId,
+        Kind.DISCONNECTION,
+        updateTimeMs - MAX_WAIT_MS,
+        updateTimeMs);
+  }
+
+  /**
+   * Notes that the task has held back a batch of the producer from {@code startMs} to {@code
+   * endMs}.
+   */
+  void recordDelay(long producerId, long startMs, long endMs) {
+    listProducer(delayedProducerIds, producerId, Kind.PAUSE, startMs, endMs);
   }
 
   /** A disconnection or its reset needs a block at once, since the timeouts start with it. */
@@ -113,10 +127,7 @@ final class StallTracker {
   }
 
   /** Returns the stall since the last call, or null if there was none. */
-  @Nullable IngressStall takeStall(List<Long> delayedProducerIds) {
-    if (!delayedProducerIds.isEmpty()) {
-      addStall(Kind.BACKPRESSURE, updateTimeMs - MAX_WAIT_MS, 0);
-    }
+  @Nullable IngressStall takeStall() {
     if (kind == null) {
       return null;
     }
@@ -124,18 +135,30 @@ final class StallTracker {
         new IngressStall(
             kind,
             startTimeMs,
+            endTimeMs,
             durationMs,
-            delayedProducerIds,
+            List.copyOf(delayedProducerIds),
             List.copyOf(refusedProducerIds),
             resetDelayMs);
     kind = null;
     resetDelayMs = 0;
     durationMs = 0;
     refusedProducerIds.clear();
+    delayedProducerIds.clear();
     return stall;
   }
 
-  private void addStall(Kind newKind, long newStartTimeMs, long addedMs) {
+  private void listProducer(
+      LongSet ids, long producerId, Kind overflowKind, long startMs, long endMs) {
+    boolean isListed = ids.size() < MAX_LISTED_PRODUCERS;
+    if (isListed) {
+      ids.add(producerId);
+    }
+    addStall(isListed ? Kind.BACKPRESSURE : overflowKind, startMs, endMs, 0);
+  }
+
+  private void addStall(Kind newKind, long newStartTimeMs, long newEndTimeMs, long addedMs) {
+    endTimeMs = Math.max(endTimeMs, newEndTimeMs);
     startTimeMs = kind == null ? newStartTimeMs : Math.min(startTimeMs, newStartTimeMs);
     kind = kind == null || newKind.compareTo(kind) > 0 ? newKind : kind;
     durationMs += addedMs;

@@ -280,11 +280,12 @@ public final class Task {
   }
 
   public TransientState getTransientState() {
+    ingress.recordDelays();
     return new TransientState(
         callGuard.listRecordsToSkip(),
         backlogLimit.getActiveLimit(),
         outbox.isThrottling(),
-        stalls.createHandover(inbox.getBlockTimeMs(), ingress.listDelayedProducerIds()));
+        stalls.createHandover(inbox.getBlockTimeMs()));
   }
 
   public void restoreTransientState(TransientState restored) {
@@ -597,8 +598,10 @@ public final class Task {
   private List<Input> takeFirstInputs(long timeMs) {
     var inputs = new ArrayList<Input>();
     recordAvailability(timeMs);
-    IngressStall stall =
-        stalls.takeStall(tracksProducers ? ingress.listDelayedProducerIds() : List.of());
+    if (tracksProducers) {
+      ingress.recordDelays();
+    }
+    IngressStall stall = stalls.takeStall();
     if (stall != null && tracksProducers) {
       inputs.add(new Input.IngressStalled(stall));
     }

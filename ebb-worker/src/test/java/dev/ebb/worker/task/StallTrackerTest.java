@@ -14,13 +14,13 @@ class StallTrackerTest {
   void reportsOnlyTheWaitBeyondItsLimit() {
     tracker.recordStart(/* lastBlockTimeMs= */ 0, 1000);
     recordTick(tracker, 1500, /* canAdmitBatch= */ false);
-    assertThat(tracker.takeStall(List.of())).isNull();
+    assertThat(tracker.takeStall()).isNull();
 
     recordTick(tracker, 4000, /* canAdmitBatch= */ true);
-    assertThat(tracker.takeStall(List.of()))
-        .isEqualTo(new IngressStall(Kind.PAUSE, 1000, 2500, List.of(), List.of(), 0));
+    assertThat(tracker.takeStall())
+        .isEqualTo(new IngressStall(Kind.PAUSE, 1000, 4000, 2500, List.of(), List.of(), 0));
     recordTick(tracker, 4100, /* canAdmitBatch= */ true);
-    assertThat(tracker.takeStall(List.of())).isNull();
+    assertThat(tracker.takeStall()).isNull();
   }
 
   @Test
@@ -28,8 +28,7 @@ class StallTrackerTest {
     tracker.recordStart(/* lastBlockTimeMs= */ 1000, 9000);
 
     assertThat(tracker.hasUnloggedDisconnection()).isTrue();
-    assertThat(tracker.takeStall(List.of()))
-        .isEqualTo(IngressStall.of(Kind.DISCONNECTION, 1000, 9000));
+    assertThat(tracker.takeStall()).isEqualTo(IngressStall.of(Kind.DISCONNECTION, 1000, 9000));
   }
 
   @Test
@@ -37,25 +36,29 @@ class StallTrackerTest {
     tracker.watchPreviousOwners(() -> true);
     tracker.recordStart(/* lastBlockTimeMs= */ 1000, 9000);
     recordTick(tracker, 9000, /* canAdmitBatch= */ true);
-    assertThat(tracker.takeStall(List.of()).resetDelayMs()).isEqualTo(8000);
+    assertThat(tracker.takeStall().resetDelayMs()).isEqualTo(8000);
 
     recordTick(tracker, 9100, /* canAdmitBatch= */ true);
-    assertThat(tracker.takeStall(List.of())).isNull();
+    assertThat(tracker.takeStall()).isNull();
   }
 
   @Test
   void passesRefusalsAndNoSilenceToTheNextOwner() {
     tracker.recordStart(/* lastBlockTimeMs= */ 0, 60_000);
     tracker.recordRefusal(7);
+    tracker.recordDelay(7, 59_600, 60_000);
+    tracker.recordDelay(9, 59_600, 60_000);
     var next = new StallTracker();
 
-    next.recordMigration(
-        tracker.createHandover(1000, List.of(7L, 9L)), /* lastBlockTimeMs= */ 1000);
+    next.recordMigration(tracker.createHandover(1000), /* lastBlockTimeMs= */ 1000);
     next.recordStart(/* lastBlockTimeMs= */ 1000, 60_100);
     recordTick(next, 60_100, /* canAdmitBatch= */ true);
 
-    assertThat(next.takeStall(List.of(8L)))
-        .isEqualTo(new IngressStall(Kind.PAUSE, 59_500, 100, List.of(8L), List.of(7L, 9L), 0));
+    next.recordDelay(8, 59_500, 60_100);
+
+    assertThat(next.takeStall())
+        .isEqualTo(
+            new IngressStall(Kind.PAUSE, 59_500, 60_100, 100, List.of(8L), List.of(7L, 9L), 0));
   }
 
   private static void recordTick(StallTracker target, long timeMs, boolean canAdmitBatch) {
