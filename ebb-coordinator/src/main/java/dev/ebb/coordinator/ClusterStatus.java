@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param deadLetters the dead letters that the reporting tasks have written
  * @param outputs by topic
  * @param watermarksMs by stage
+ * @param traffic by the name of a protocol between nodes
  * @param waits why tasks, seals, releases or this coordinator's votes are waiting
  */
 public record ClusterStatus(
@@ -46,6 +47,7 @@ public record ClusterStatus(
     List<Source> sources,
     Map<String, Output> outputs,
     Map<String, Long> watermarksMs,
+    Map<String, Traffic> traffic,
     List<String> waits,
     @Nullable PlanSummary plan) {
 
@@ -108,6 +110,9 @@ public record ClusterStatus(
       return new Output(records + other.records, rate + other.rate);
     }
   }
+
+  /** The bytes on the workers' connections, since this leader's election and per second. */
+  public record Traffic(long bytes, long crossZoneBytes, double rate, double crossZoneRate) {}
 
   /** The number of tasks in each phase. */
   public record Tasks(

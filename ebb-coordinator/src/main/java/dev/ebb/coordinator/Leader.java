@@ -274,6 +274,7 @@ final class Leader implements AutoCloseable {
       try {
         planner.addReport(worker.node(), report);
         reports.add(worker, report);
+        reports.addTraffic(worker, message.traffic());
         monitor.recordReport(worker.node(), report, message.usage());
         tableLoads.addReport(report).ifPresent(sessions::broadcast);
       } catch (IllegalArgumentException e) {

@@ -3,6 +3,7 @@ package dev.ebb.coordinator;
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.TaskId;
+import dev.ebb.cluster.control.PeerBytes;
 import dev.ebb.cluster.control.Route;
 import dev.ebb.cluster.control.TaskReport;
 import dev.ebb.cluster.control.WorkerReport;
@@ -12,7 +13,9 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The latest report of each worker. */
@@ -22,6 +25,8 @@ final class Reports {
   private final Map<TaskId, TaskReport> latestByTask = new HashMap<>();
   private final Map<TaskId, Incarnation> migrationTargets = new HashMap<>();
   private final Map<TaskId, Double> taskLoads = new HashMap<>();
+  private final Map<Incarnation, Map<String, PeerBytes>> latestTraffic = new HashMap<>();
+  private final Map<String, PeerBytes> totalTraffic = new HashMap<>();
   private long throttledBatches;
   private long discardedRecords;
 
@@ -39,6 +44,26 @@ final class Reports {
     }
     throttledBatches += report.throttledBatches();
     discardedRecords += report.discardedRecords();
+  }
+
+  /** Adds the bytes, by protocol, of the interval of the worker's latest report. */
+  void addTraffic(Incarnation worker, Map<String, PeerBytes> traffic) {
+    latestTraffic.put(worker, traffic);
+    traffic.forEach((protocol, bytes) -> totalTraffic.merge(protocol, bytes, PeerBytes::add));
+  }
+
+  Map<String, ClusterStatus.Traffic> summarizeTraffic() {
+    var summary = new TreeMap<String, ClusterStatus.Traffic>();
+    totalTraffic.forEach(
+        (protocol, total) ->
+            summary.put(
+                protocol,
+                new ClusterStatus.Traffic(
+                    total.totalBytes(),
+                    total.crossZoneBytes(),
+                    sumTrafficRates(protocol, PeerBytes::totalBytes),
+                    sumTrafficRates(protocol, PeerBytes::crossZoneBytes))));
+    return summary;
   }
 
   void removeIf(Predicate<Incarnation> isObsolete) {
@@ -98,7 +123,19 @@ final class Reports {
     return throttledBatches;
   }
 
+  private double sumTrafficRates(String protocol, ToLongFunction<PeerBytes> byteCount) {
+    double rate = 0;
+    for (Map.Entry<Incarnation, WorkerReport> worker : workers.entrySet()) {
+      PeerBytes bytes = latestTraffic.getOrDefault(worker.getKey(), Map.of()).get(protocol);
+      if (bytes != null) {
+        rate += byteCount.applyAsLong(bytes) * 1e9 / Math.max(1, worker.getValue().intervalNanos());
+      }
+    }
+    return rate;
+  }
+
   private void remove(Incarnation worker) {
+    latestTraffic.remove(worker);
     WorkerReport report = workers.remove(worker);
     if (report != null) {
       report.tasks().forEach(task -> tasks.remove(new Placement(task.task(), worker)));

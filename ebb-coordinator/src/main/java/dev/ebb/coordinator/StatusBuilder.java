@@ -104,6 +104,7 @@ final class StatusBuilder {
         progressSummary.listSources(),
         progressSummary.getOutputs(),
         progressSummary.getWatermarksMs(),
+        reports.summarizeTraffic(),
         // A follower's waits decide its readiness, so they must concern only itself.
         view == null ? consensusWaits : waits.stream().limit(MAX_WAIT_COUNT).toList(),
         view == null ? null : summarizePlan(view.plan()));

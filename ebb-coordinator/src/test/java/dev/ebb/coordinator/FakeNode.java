@@ -24,6 +24,7 @@ import dev.ebb.simulation.Machine;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -196,7 +197,8 @@ final class FakeNode implements ControlPlane.Listener {
             List.copyOf(pausesMs),
             reports,
             TraceReport.EMPTY),
-        BilledUsage.ZERO);
+        BilledUsage.ZERO,
+        Map.of());
     pausesMs.clear();
   }
 }

@@ -99,8 +99,8 @@ final class SimulatedNetwork implements Network {
 
   /** A simulation bills no traffic. */
   @Override
-  public long takeByteCount(Address target) {
-    return 0;
+  public Map<String, Long> takeByteCounts(Address target) {
+    return Map.of();
   }
 
   @Override

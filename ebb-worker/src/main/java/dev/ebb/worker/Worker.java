@@ -7,6 +7,7 @@ import dev.ebb.cluster.control.BilledUsage;
 import dev.ebb.cluster.control.ControlMessage;
 import dev.ebb.cluster.control.ControlMessage.Problem;
 import dev.ebb.cluster.control.ControlPlane;
+import dev.ebb.cluster.control.PeerBytes;
 import dev.ebb.cluster.control.Route;
 import dev.ebb.cluster.control.WorkerReport;
 import dev.ebb.cluster.io.AlignedTimer;
@@ -47,6 +48,7 @@ import dev.ebb.worker.warmup.WarmUpRunner;
 import dev.ebb.worker.watermark.WatermarkExchange;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -70,7 +72,7 @@ public final class Worker implements AutoCloseable {
   private final ControlPlane control;
   private final MonitoredObjectStore monitoredStore;
   private final CountingObjectStore objectStore;
-  private final CrossZoneMeter crossZoneMeter;
+  private final PeerBytesMeter peerBytesMeter;
   private final WorkerServices services;
   private final GroupCommit groupCommit;
   private final ReadBarrier readBarrier;
@@ -106,7 +108,7 @@ public final class Worker implements AutoCloseable {
     Network network = environment.network();
     monitoredStore = new MonitoredObjectStore(environment.objectStore());
     objectStore = new CountingObjectStore(monitoredStore);
-    crossZoneMeter = new CrossZoneMeter(network, control);
+    peerBytesMeter = new PeerBytesMeter(network, control);
     services = createServices(environment, versions);
     TaskServices taskServices = services.taskServices();
     groupCommit = taskServices.groupCommit();
@@ -151,7 +153,8 @@ public final class Worker implements AutoCloseable {
     startTicksUnlessStandby();
     control.addListener(new ControlListener());
     control.getDeployment().listTasks().forEach(table::reconcile);
-    control.sendReport(WorkerReport.createEmpty(versions.getCoreCount()), BilledUsage.ZERO);
+    control.sendReport(
+        WorkerReport.createEmpty(versions.getCoreCount()), BilledUsage.ZERO, Map.of());
   }
 
   public TopicService getTopicService() {
@@ -294,10 +297,12 @@ public final class Worker implements AutoCloseable {
     TaskServices taskServices = services.taskServices();
     WorkerReport report =
         taskServices.metrics().takeReport(table.takeReports(), taskServices.tracer().takeReport());
+    Map<String, PeerBytes> traffic = peerBytesMeter.takeTraffic();
     // The planner must not take a warm-up for load.
     control.sendReport(
         warmUp.isRunning() ? WorkerReport.createEmpty(report.coreCount()) : report,
-        objectStore.takeUsage(crossZoneMeter.takeByteCount()));
+        objectStore.takeUsage(traffic.values().stream().mapToLong(PeerBytes::crossZoneBytes).sum()),
+        traffic);
     monitoredStore
         .pollProblem()
         .map(description -> new Problem(Problem.Resource.OBJECT_STORE, description))

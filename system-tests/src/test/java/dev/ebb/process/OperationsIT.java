@@ -59,6 +59,15 @@ class OperationsIT {
     int leader = findLeader();
     String url = "--url=" + cluster.getUrl(leader);
     cluster.waitForText(leader, "/metrics", "ebb_workers 3.0");
+    await()
+        .atMost(EbbProcesses.TIMEOUT)
+        .untilAsserted(
+            () ->
+                assertThat(cluster.fetchText(leader, "/metrics"))
+                    .containsPattern("ebb_network_bytes_total\\{protocol=\"handoff\"} [1-9]")
+                    .containsPattern(
+                        "ebb_cross_zone_bytes_total\\{protocol=\"log-append\"} [1-9]"));
+    assertThat(cluster.runCommand("bin/ebb", "status", url)).contains("of them between zones");
 
     assertThat(cluster.runCommand("bin/ebb", "drain", "2", url)).contains("node-2 is drained");
     assertThat(cluster.fetchText(2, "/ready")).isEqualTo("the node is draining\n");

@@ -38,6 +38,7 @@ final class Metrics {
 
   static void addCluster(PrometheusText text, ClusterOverview overview) {
     addTraffic(text, overview);
+    addPeerTraffic(text, overview.status().traffic());
     addWorkers(text, overview.status());
     addTasks(text, overview.status());
     addChains(text, overview.chains());
@@ -124,6 +125,24 @@ final class Metrics {
         "The p99 latency of the latest second's outputs, or NaN without outputs.",
         latencyP99Ms == null ? Double.NaN : latencyP99Ms / 1e3);
     text.add("latency_limit_seconds", "The limit on p99 latency.", overview.latencyLimitMs() / 1e3);
+  }
+
+  private static void addPeerTraffic(
+      PrometheusText text, Map<String, ClusterStatus.Traffic> traffic) {
+    Function<Map.Entry<String, ClusterStatus.Traffic>, Map<String, String>> labels =
+        entry -> Map.of("protocol", entry.getKey());
+    text.add(
+        "network_bytes_total",
+        "The bytes between the workers and other nodes.",
+        traffic.entrySet(),
+        labels,
+        entry -> entry.getValue().bytes());
+    text.add(
+        "cross_zone_bytes_total",
+        "The bytes between the workers and the nodes of other zones.",
+        traffic.entrySet(),
+        labels,
+        entry -> entry.getValue().crossZoneBytes());
   }
 
   private static void addWorkers(PrometheusText text, ClusterStatus status) {

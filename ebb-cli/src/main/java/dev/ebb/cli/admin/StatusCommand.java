@@ -7,6 +7,7 @@ import dev.ebb.coordinator.ClusterStatus;
 import dev.ebb.coordinator.latency.LateWindow;
 import java.io.IOException;
 import java.time.Instant;
+import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -78,6 +79,7 @@ public final class StatusCommand implements Callable<Integer> {
         tasks.unassigned(),
         tasks.stopped());
     System.out.printf("state       %s%n", formatTotal(status, status.stateBytes() >> 20, "MiB"));
+    printTraffic(status.traffic().values());
     status
         .sources()
         .forEach(
@@ -102,6 +104,13 @@ public final class StatusCommand implements Callable<Integer> {
       System.out.printf(
           "plan        %d workers: %s%n", status.plan().workerCount(), status.plan().reason());
     }
+  }
+
+  private static void printTraffic(Collection<ClusterStatus.Traffic> traffic) {
+    System.out.printf(
+        "network     %,.1f MiB/s between nodes, %,.1f of them between zones%n",
+        traffic.stream().mapToDouble(ClusterStatus.Traffic::rate).sum() / (1 << 20),
+        traffic.stream().mapToDouble(ClusterStatus.Traffic::crossZoneRate).sum() / (1 << 20));
   }
 
   /** Formats a sum over the tasks, some of which may not have reported. */

@@ -10,6 +10,7 @@ import dev.ebb.cluster.catalog.CatalogQuery;
 import dev.ebb.cluster.control.BilledUsage;
 import dev.ebb.cluster.control.ControlMessage;
 import dev.ebb.cluster.control.ControlPlane;
+import dev.ebb.cluster.control.PeerBytes;
 import dev.ebb.cluster.control.Route;
 import dev.ebb.cluster.control.TickSchedule;
 import dev.ebb.cluster.control.WatchdogSession;
@@ -25,6 +26,7 @@ import dev.ebb.coordinator.state.ClusterState;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -125,7 +127,7 @@ record PrivateControlPlane(
   }
 
   @Override
-  public void sendReport(WorkerReport report, BilledUsage usage) {}
+  public void sendReport(WorkerReport report, BilledUsage usage, Map<String, PeerBytes> traffic) {}
 
   @Override
   public void reportProblem(ControlMessage.Problem problem) {}

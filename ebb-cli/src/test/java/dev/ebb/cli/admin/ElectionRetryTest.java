@@ -147,6 +147,7 @@ class ElectionRetryTest {
             List.of(),
             Map.of(),
             Map.of(),
+            Map.of(),
             List.of(),
             null));
   }

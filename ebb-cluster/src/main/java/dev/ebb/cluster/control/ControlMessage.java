@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 public sealed interface ControlMessage {
   Protocol<ControlMessage> PROTOCOL =
-      new Protocol<>("control", 12, Codecs.ofSealed(ControlMessage.class));
+      new Protocol<>("control", 13, Codecs.ofSealed(ControlMessage.class));
 
   /** The period of a node's {@link Heartbeat}s. */
   Duration HEARTBEAT_INTERVAL = Duration.ofMillis(500);
@@ -42,7 +42,9 @@ public sealed interface ControlMessage {
   /** Shows that the node is alive. The leader answers with an {@link Update}. */
   record Heartbeat(long systemTimeMs) implements ControlMessage {}
 
-  record Report(WorkerReport report, BilledUsage usage) implements ControlMessage {}
+  /** {@code traffic} covers the interval of {@code report}, by the name of a protocol. */
+  record Report(WorkerReport report, BilledUsage usage, Map<String, PeerBytes> traffic)
+      implements ControlMessage {}
 
   /** Reports that {@code peer} has answered no probe for {@code silenceMs}. It is repeated. */
   record Unreachable(Incarnation peer, long silenceMs) implements ControlMessage {}

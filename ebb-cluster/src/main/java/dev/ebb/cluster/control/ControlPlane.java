@@ -12,6 +12,7 @@ import dev.ebb.cluster.metadata.Member;
 import dev.ebb.cluster.metadata.Ownership;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -64,7 +65,7 @@ public interface ControlPlane extends MetadataClient, CatalogClient {
   CompletableFuture<List<Long>> readRetentionTimes(List<Long> retentionsMs);
 
   /** Sends {@code report} to the leader, or discards it if there is none. */
-  void sendReport(WorkerReport report, BilledUsage usage);
+  void sendReport(WorkerReport report, BilledUsage usage, Map<String, PeerBytes> traffic);
 
   /** Sends {@code problem} to the leader, or discards it if there is none. */
   void reportProblem(ControlMessage.Problem problem);

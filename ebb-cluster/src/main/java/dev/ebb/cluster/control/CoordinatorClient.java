@@ -237,9 +237,9 @@ public final class CoordinatorClient implements ControlPlane, AutoCloseable {
   }
 
   @Override
-  public void sendReport(WorkerReport report, BilledUsage usage) {
+  public void sendReport(WorkerReport report, BilledUsage usage, Map<String, PeerBytes> traffic) {
     if (leader.isLeaderResponsive()) {
-      leader.send(new Report(report, usage));
+      leader.send(new Report(report, usage, traffic));
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.ebb.cluster.io;
 
 import dev.ebb.cluster.Address;
+import java.util.Map;
 
 /** One node's access to the others. All of a node's services share one address. */
 public interface Network {
@@ -25,9 +26,9 @@ public interface Network {
 
   /**
    * Returns the bytes, sent plus received since the last call, on the connections to {@code
-   * target}.
+   * target}, by the name of their protocol.
    */
-  long takeByteCount(Address target);
+  Map<String, Long> takeByteCounts(Address target);
 
   /** Messages and bytes, sent plus received. */
   record Traffic(long messageCount, long byteCount) {}

@@ -22,6 +22,7 @@ import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
@@ -49,7 +50,11 @@ public final class NettyNetwork implements Network, AutoCloseable {
   private final Map<String, Listener<?>> listeners = new ConcurrentHashMap<>();
 
   private final TrafficCounter traffic = new TrafficCounter();
-  private final Map<Address, TrafficCounter> trafficByTarget = new ConcurrentHashMap<>();
+
+  /** The counters of each target, by the name of their protocol. */
+  private final Map<Address, Map<String, TrafficCounter>> trafficByTarget =
+      new ConcurrentHashMap<>();
+
   private final VersionMismatches mismatches = new VersionMismatches();
   private final FrameBudget frameBudget = new FrameBudget();
   private final NodeCredentials credentials;
@@ -120,7 +125,9 @@ public final class NettyNetwork implements Network, AutoCloseable {
     var connection =
         new SocketConnection<>(
             endpoint,
-            trafficByTarget.computeIfAbsent(target, _ -> new TrafficCounter(traffic)),
+            trafficByTarget
+                .computeIfAbsent(target, _ -> new ConcurrentHashMap<>())
+                .computeIfAbsent(protocol.name(), _ -> new TrafficCounter(traffic)),
             frameBudget);
     loop.whenComplete(
         // Resolving a host name blocks.
@@ -141,9 +148,12 @@ public final class NettyNetwork implements Network, AutoCloseable {
   }
 
   @Override
-  public long takeByteCount(Address target) {
-    TrafficCounter counter = trafficByTarget.get(target);
-    return counter == null ? 0 : counter.takeOwnByteCount();
+  public Map<String, Long> takeByteCounts(Address target) {
+    var byteCounts = new HashMap<String, Long>();
+    trafficByTarget
+        .getOrDefault(target, Map.of())
+        .forEach((protocol, counter) -> byteCounts.put(protocol, counter.takeOwnByteCount()));
+    return byteCounts;
   }
 
   /** Stops listening. Outgoing connections close with their loops. */
