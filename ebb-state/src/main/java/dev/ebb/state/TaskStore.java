@@ -183,6 +183,12 @@ public interface TaskStore extends AutoCloseable {
    */
   void setEpoch(int epoch);
 
+  /** Sets how the store finds the deadline of an entry. */
+  default void setDeadlineReader(DeadlineReader reader) {}
+
+  /** Lets the store drop the entries whose deadlines are no later than {@code time}. */
+  default void advanceExpiryTime(long time) {}
+
   /** Returns the size of the runs and the dirty entries. */
   long getStateBytes();
 

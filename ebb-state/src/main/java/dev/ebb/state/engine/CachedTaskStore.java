@@ -7,6 +7,7 @@ import dev.ebb.cluster.io.ObjectRange;
 import dev.ebb.state.AccessHistory;
 import dev.ebb.state.BulkRead;
 import dev.ebb.state.ChangeFeed;
+import dev.ebb.state.DeadlineReader;
 import dev.ebb.state.KeyBatch;
 import dev.ebb.state.PrefixScan;
 import dev.ebb.state.RunFile;
@@ -88,7 +89,7 @@ final class CachedTaskStore implements TaskStore, Flusher.Listener {
     bulkLoader =
         new BulkLoader(
             loader, fetcher, step -> services.parallelAccess().runOnLoop(() -> runLater(step)));
-    merger = new Merger(services, runSet, memory::getMergeBacklog);
+    merger = new Merger(services, runSet, flusher::getSettledExpiry, memory::getMergeBacklog);
     uploader = new Uploader(services, this::getUploadBacklog);
     uploads = services.uploadLimiter().openAccount(this::getWrittenBytes);
     copies = new WorkingSet(services.workingSetHeapBytes());
@@ -370,6 +371,18 @@ final class CachedTaskStore implements TaskStore, Flusher.Listener {
   }
 
   @Override
+  public void setDeadlineReader(DeadlineReader reader) {
+    flusher.updateExpiry(expiry -> expiry.withReader(reader));
+  }
+
+  @Override
+  public void advanceExpiryTime(long time) {
+    if (!isStandby()) { // A warm-up's time may be later than the cut.
+      flusher.updateExpiry(expiry -> expiry.advanceTo(time));
+    }
+  }
+
+  @Override
   public long getStateBytes() {
     return runSet.getSizeBytes() + flusher.getPendingBytes() + cache.getDirtyBytes();
   }
@@ -494,7 +507,8 @@ final class CachedTaskStore implements TaskStore, Flusher.Listener {
     fetcher.setMaxFetchedBytes(byteCount);
   }
 
-  void releaseIdleBuffers() {
+  void tick() {
+    merger.mergeIfExpired();
     fetcher.dropIdleBlocks();
     cache.trimBuffers();
   }

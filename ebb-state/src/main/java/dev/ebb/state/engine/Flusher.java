@@ -11,6 +11,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.LongPredicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,6 +40,7 @@ final class Flusher implements RunBuilder.Listener {
   private final FlushHistory history;
   private final Deque<Flush> flushes = new ArrayDeque<>();
   private @Nullable Listener listener;
+  private Expiry expiry = Expiry.NONE;
   private long pendingBytes;
   private long totalBytes;
   private int failureCount;
@@ -68,7 +70,7 @@ final class Flusher implements RunBuilder.Listener {
     getListener().onFlushStarting(output);
     Snapshot snapshot = cache.startFlush();
     pendingBytes += snapshot.getByteCount();
-    flushes.add(new Flush(snapshot, output, new ArrayList<>()));
+    flushes.add(new Flush(snapshot, output, expiry, new ArrayList<>()));
     if (flushes.size() == 1) {
       writeFirstSnapshot();
     }
@@ -89,6 +91,18 @@ final class Flusher implements RunBuilder.Listener {
    */
   void setExporting(boolean newValue) {
     isExporting = newValue;
+  }
+
+  void updateExpiry(UnaryOperator<Expiry> update) {
+    expiry = update.apply(expiry);
+  }
+
+  /**
+   * Returns the expiry that a merge may apply. A checkpoint that waits for a flush may list the
+   * merge's output, and its replay starts at the time of its capture.
+   */
+  Expiry getSettledExpiry() {
+    return isIdle() ? expiry : flushes.element().expiry();
   }
 
   boolean isIdle() {
@@ -175,6 +189,7 @@ final class Flusher implements RunBuilder.Listener {
             snapshot.openSource(),
             snapshot.getByteCount(),
             needsTombstone,
+            flushes.element().expiry(),
             runSet::createName,
             RunBuilder.Kind.FLUSH);
     services.flushPermits().acquire(() -> builder.start(this));
@@ -184,5 +199,6 @@ final class Flusher implements RunBuilder.Listener {
     return Objects.requireNonNull(listener);
   }
 
-  private record Flush(Snapshot snapshot, FlushOutput output, List<Runnable> actions) {}
+  private record Flush(
+      Snapshot snapshot, FlushOutput output, Expiry expiry, List<Runnable> actions) {}
 }

@@ -2,16 +2,15 @@ package dev.ebb.state.engine;
 
 import dev.ebb.state.format.RunIndex;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 
 /**
- * Estimates how much of each run newer runs supersede. It probes their filters with the last keys
- * of evenly spaced blocks. An entry ends a block with a probability that grows with its size, so
- * the sample is weighted by bytes.
+ * Estimates how much of each run has expired or is superseded. It probes the newer runs' filters
+ * with the last keys of evenly spaced blocks. An entry ends a block with a probability that grows
+ * with its size, so the sample is weighted by bytes.
  */
 final class GarbageEstimator {
-  private static final int SAMPLE_COUNT = 64;
+  private static final int SAMPLE_COUNT = RunIndex.SAMPLE_COUNT;
   private static final int NOT_SUPERSEDED = Integer.MAX_VALUE;
 
   /** {@code supersedingRuns} has, for each hash, the index of the first newer run that has it. */
@@ -33,18 +32,22 @@ final class GarbageEstimator {
     }
   }
 
-  long estimateGarbageBytes(int runIndex) {
+  long estimateGarbageBytes(int runIndex, long expiryTime) {
     Samples samples = samplesByRun.get(runIndex);
-    long supersededCount =
-        Arrays.stream(samples.supersedingRuns).filter(run -> run != NOT_SUPERSEDED).count();
-    return samples.run.getDataBytes() * supersededCount / SAMPLE_COUNT;
+    int garbageCount = 0;
+    for (int sample = 0; sample < SAMPLE_COUNT; sample++) {
+      if (samples.supersedingRuns[sample] != NOT_SUPERSEDED
+          || samples.run.isSampleExpired(sample, expiryTime)) {
+        garbageCount++;
+      }
+    }
+    return (long) samples.run.getDataBytes() * garbageCount / SAMPLE_COUNT;
   }
 
   private static Samples takeSamples(RunIndex run) {
     var samples = new Samples(run, new long[SAMPLE_COUNT], new int[SAMPLE_COUNT]);
     for (int sample = 0; sample < SAMPLE_COUNT; sample++) {
-      int position = (int) ((long) run.getDataBytes() * sample / SAMPLE_COUNT);
-      samples.hashes[sample] = run.getLastHash(run.findBlockAt(position));
+      samples.hashes[sample] = run.getLastHash(run.getSampleBlock(sample));
       samples.supersedingRuns[sample] = NOT_SUPERSEDED;
     }
     return samples;

@@ -4,6 +4,8 @@ import dev.ebb.cluster.background.BackgroundJob;
 import dev.ebb.state.format.RunIndex;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.stream.IntStream;
 
 /**
  * Chooses adjacent runs to merge. A merge either halves their bytes or quadruples the size of the
@@ -36,22 +38,40 @@ final class MergePolicy {
   record Range(int start, int end) {}
 
   /** Chooses among {@code runs}, oldest first, from index {@code firstCandidate} on. */
-  Optional<Range> chooseRuns(List<Run> runs, int firstCandidate, int maxRunBytes) {
+  Optional<Range> chooseRuns(List<Run> runs, int firstCandidate, int maxRunBytes, long expiryTime) {
     List<RunIndex> indexes = runs.stream().map(run -> run.index).toList();
     garbage.updateRuns(indexes);
-    return findMostlyGarbage(indexes, firstCandidate, maxRunBytes)
+    return findMostlyGarbage(indexes, firstCandidate, maxRunBytes, expiryTime)
         .or(() -> findSimilarSizes(runs, firstCandidate, maxRunBytes));
   }
 
-  /** Returns the longest suffix in which newer runs supersede half of the bytes. */
+  /**
+   * Returns the oldest run of which three quarters have expired. Entries expire about in the order
+   * of their writes, so its rewrite leaves the newer runs alone, and seldom needs a tombstone.
+   */
+  static OptionalInt findExpiredRun(List<Run> runs, long expiryTime) {
+    return IntStream.range(0, runs.size())
+        .filter(index -> isMostlyExpired(runs.get(index).index, expiryTime))
+        .findFirst();
+  }
+
+  private static boolean isMostlyExpired(RunIndex run, long expiryTime) {
+    return run.hasDeadlines()
+        && IntStream.range(0, RunIndex.SAMPLE_COUNT)
+                .filter(sample -> run.isSampleExpired(sample, expiryTime))
+                .count()
+            >= RunIndex.SAMPLE_COUNT / 4 * 3;
+  }
+
+  /** Returns the longest suffix in which half of the bytes have expired or are superseded. */
   private Optional<Range> findMostlyGarbage(
-      List<RunIndex> runs, int firstCandidate, int maxRunBytes) {
+      List<RunIndex> runs, int firstCandidate, int maxRunBytes, long expiryTime) {
     Optional<Range> range = Optional.empty();
     long totalBytes = 0;
     long garbageBytes = 0;
     for (int start = runs.size() - 1; start >= firstCandidate; start--) {
       totalBytes += runs.get(start).getDataBytes();
-      garbageBytes += garbage.estimateGarbageBytes(start);
+      garbageBytes += garbage.estimateGarbageBytes(start, expiryTime);
       boolean shouldMerge =
           runs.size() - start >= MIN_GARBAGE_RUN_COUNT || garbageBytes > maxRunBytes / 4;
       if (shouldMerge && 2 * garbageBytes >= totalBytes) {

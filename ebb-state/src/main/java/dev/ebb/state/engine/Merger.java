@@ -6,7 +6,9 @@ import dev.ebb.state.format.ResortedSource;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,6 +25,7 @@ final class Merger {
 
   private final StateServices services;
   private final RunSet runSet;
+  private final Supplier<Expiry> expiry;
   private final LongSupplier maxBacklog;
   private final MergePolicy policy;
   private boolean isEnabled;
@@ -32,7 +35,8 @@ final class Merger {
   /** Counts the calls of {@link #cancelMerge}. */
   private int generation;
 
-  Merger(StateServices services, RunSet runSet, LongSupplier maxBacklog) {
+  Merger(StateServices services, RunSet runSet, Supplier<Expiry> expiry, LongSupplier maxBacklog) {
+    this.expiry = expiry;
     this.services = services;
     this.runSet = runSet;
     this.maxBacklog = maxBacklog;
@@ -68,8 +72,20 @@ final class Merger {
     }
   }
 
+  /** Call it periodically, since entries expire without a flush. */
+  void mergeIfExpired() {
+    if (MergePolicy.findExpiredRun(runSet.getRuns(), expiry.get().time()).isPresent()) {
+      mergeIfNeeded();
+    }
+  }
+
   private void startMerge() {
     List<Run> runs = runSet.getRuns();
+    long expiryTime = expiry.get().time();
+    OptionalInt expired = MergePolicy.findExpiredRun(runs, expiryTime);
+    if (isEnabled && expired.isPresent() && tryRewriteRun(runs, expired.getAsInt())) {
+      return;
+    }
     int legacyCount = (int) runs.stream().takeWhile(run -> run.index.isLegacy()).count();
     int firstLocal = runs.size();
     while (isEnabled && firstLocal > legacyCount && isMergeable(runs.get(firstLocal - 1))) {
@@ -79,27 +95,28 @@ final class Merger {
       // Without this, each move would leave small runs and garbage behind for good.
       // Merely to have fewer large runs would not repay their download.
       policy
-          .chooseRuns(runs, legacyCount, services.getLargeRunBytes())
+          .chooseRuns(runs, legacyCount, services.getLargeRunBytes(), expiryTime)
           .ifPresent(
               range ->
                   runs.subList(range.start(), range.end())
                       .forEach(run -> run.demand.requireDownload()));
     }
     policy
-        .chooseRuns(runs, firstLocal, services.maxRunBytes())
+        .chooseRuns(runs, firstLocal, services.maxRunBytes(), expiryTime)
         .ifPresentOrElse(
             range -> new Merge(runs, range).start(),
             () -> {
               settledRunCount = runs.size();
-              if (!isEnabled || legacyCount == 0 || !tryConvertRun(runs, legacyCount - 1)) {
+              // The newest legacy run is converted first, so the others remain a prefix.
+              if (!isEnabled || legacyCount == 0 || !tryRewriteRun(runs, legacyCount - 1)) {
                 isBusy = false;
                 services.mergePermits().release();
               }
             });
   }
 
-  /** Converts the newest legacy run once it is local, so the others remain a prefix. */
-  private boolean tryConvertRun(List<Run> runs, int index) {
+  /** Starts a merge of one run, or its download. */
+  private boolean tryRewriteRun(List<Run> runs, int index) {
     Run run = runs.get(index);
     run.demand.requireDownload();
     if (!isMergeable(run)) {
@@ -142,6 +159,7 @@ final class Merger {
               source,
               Run.sumSizes(inputs),
               hash -> Run.mayContain(olderRuns, hash),
+              expiry.get(),
               runSet::createName,
               RunBuilder.Kind.MERGE)
           .start(this);

@@ -4,6 +4,7 @@ import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.cluster.background.BackgroundJob;
 import dev.ebb.cluster.background.BackgroundScheduler.Priority;
+import dev.ebb.state.DeadlineReader;
 import dev.ebb.state.RunFile;
 import dev.ebb.state.format.EntryCursor;
 import dev.ebb.state.format.EntrySource;
@@ -49,6 +50,7 @@ final class RunBuilder {
   private final StateServices services;
   private final EntrySource source;
   private final LongPredicate needsTombstone;
+  private final Expiry expiry;
   private final Supplier<String> names;
   private final Kind kind;
   private final BackgroundJob job;
@@ -63,17 +65,20 @@ final class RunBuilder {
    * Prepares a job.
    *
    * @param needsTombstone whether an older value may exist for a key's hash
+   * @param expiry selects the entries that count as tombstones
    */
   RunBuilder(
       StateServices services,
       EntrySource source,
       long sourceBytes,
       LongPredicate needsTombstone,
+      Expiry expiry,
       Supplier<String> names,
       Kind kind) {
     this.services = services;
     this.source = source;
     this.needsTombstone = needsTombstone;
+    this.expiry = expiry;
     this.names = names;
     this.kind = kind;
     job = services.scheduler().createJob(kind.priority);
@@ -157,10 +162,18 @@ final class RunBuilder {
     if (hash < lastHash) {
       finishRun(); // A ResortedSource has begun its next slice.
     }
-    if (!registerKey(hash, entry)
-        || (entry.getValueLength() == EntryCursor.TOMBSTONE && !needsTombstone.test(hash))) {
+    if (!registerKey(hash, entry)) {
       return;
     }
+    long deadline = expiry.getDeadline(entry);
+    if (deadline > expiry.time() && entry.getValueLength() != EntryCursor.TOMBSTONE) {
+      writeEntry(hash, entry, deadline);
+    } else if (needsTombstone.test(hash)) {
+      writeEntry(hash, findTombstone(entry), DeadlineReader.NEVER);
+    }
+  }
+
+  private void writeEntry(long hash, EntryCursor entry, long deadline) throws IOException {
     if (output != null
         && output.writer().getSizeBytes() + entry.getEntryBytes() > services.maxRunBytes()) {
       finishRun();
@@ -168,7 +181,7 @@ final class RunBuilder {
     if (output == null) {
       output = createOutput();
     }
-    output.writer().add(hash, entry);
+    output.writer().add(hash, entry, deadline);
   }
 
   /** Returns false for a repeated key. Distinct keys with one hash come in no particular order. */
@@ -184,6 +197,13 @@ final class RunBuilder {
     EntryCursor.writeHeader(keysWithLastHash, entry.getKeyLength(), EntryCursor.TOMBSTONE);
     keysWithLastHash.writeRaw(entry.getArray(), entry.getKeyOffset(), entry.getKeyLength());
     return true;
+  }
+
+  /** Returns a tombstone for the key of {@code entry}, which is registered. */
+  private EntryCursor findTombstone(EntryCursor entry) {
+    keyCursor.reset(keysWithLastHash.getArray(), 0, keysWithLastHash.getSize());
+    keyCursor.seekKey(entry.getArray(), entry.getKeyOffset(), entry.getKeyLength());
+    return keyCursor;
   }
 
   private Output createOutput() throws IOException {

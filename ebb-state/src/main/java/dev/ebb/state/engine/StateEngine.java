@@ -229,7 +229,7 @@ public final class StateEngine implements AutoCloseable {
 
   private void onTick() {
     cache.setNanoTime(services.loop().getNanoTime());
-    memory.listStores().forEach(CachedTaskStore::releaseIdleBuffers);
+    memory.listStores().forEach(CachedTaskStore::tick);
     restoreBudget(MAX_SWEEPS_PER_TICK);
     services.uploadLimiter().tick();
     downloader.startDownloads();

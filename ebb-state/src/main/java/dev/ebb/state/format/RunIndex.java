@@ -2,6 +2,7 @@ package dev.ebb.state.format;
 
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.DecodingException;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
@@ -13,7 +14,13 @@ public final class RunIndex {
 
   public static final int NO_BLOCK = -1;
 
+  /** The number of evenly spaced blocks whose last entries stand for the run's content. */
+  public static final int SAMPLE_COUNT = 64;
+
   static final int VERSION = 2;
+
+  /** Like {@link #VERSION}, with the deadlines of the samples after the filter. */
+  private static final int EXPIRING_VERSION = 3;
 
   /** Sorted and filtered by a plain hash of the whole key. */
   private static final int LEGACY_VERSION = 1;
@@ -26,6 +33,7 @@ public final class RunIndex {
   private final long[] lastHashes;
   private final int[] blockEnds;
   private final BloomFilter filter;
+  private final long[] sampleDeadlines;
 
   RunIndex(
       int version,
@@ -33,13 +41,15 @@ public final class RunIndex {
       int contentChecksum,
       long[] lastHashes,
       int[] blockEnds,
-      BloomFilter filter) {
+      BloomFilter filter,
+      long[] sampleDeadlines) {
     this.version = version;
     this.entryCount = entryCount;
     this.contentChecksum = contentChecksum;
     this.lastHashes = lastHashes;
     this.blockEnds = blockEnds;
     this.filter = filter;
+    this.sampleDeadlines = sampleDeadlines;
   }
 
   /** Reads what {@link #encode} wrote. */
@@ -49,17 +59,19 @@ public final class RunIndex {
     }
     ByteBuffer buffer = bytes.toByteBuffer().order(ByteOrder.LITTLE_ENDIAN);
     int version = buffer.getInt();
-    if (version < LEGACY_VERSION || version > VERSION) {
+    if (version < LEGACY_VERSION || version > EXPIRING_VERSION) {
       throw new DecodingException(
-          "run format version is " + version + ", expected at most " + VERSION);
+          "run format version is " + version + ", expected at most " + EXPIRING_VERSION);
     }
     int entryCount = buffer.getInt();
     int contentChecksum = buffer.getInt();
     int blockCount = buffer.getInt();
     int wordCount = buffer.getInt();
+    long[] sampleDeadlines = new long[version == EXPIRING_VERSION ? SAMPLE_COUNT : 0];
     if (blockCount < 1
         || wordCount < 1
-        || (long) blockCount * (Long.BYTES + Integer.BYTES) + (long) wordCount * Long.BYTES
+        || (long) blockCount * (Long.BYTES + Integer.BYTES)
+                + ((long) wordCount + sampleDeadlines.length) * Long.BYTES
             != buffer.remaining()) {
       throw new DecodingException(
           "run index of %d bytes declares %d blocks and %d filter words"
@@ -68,7 +80,7 @@ public final class RunIndex {
     long[] lastHashes = new long[blockCount];
     long[] filterWords = new long[wordCount];
     int[] blockEnds = new int[lastHashes.length];
-    buffer.asLongBuffer().get(lastHashes).get(filterWords);
+    buffer.asLongBuffer().get(lastHashes).get(filterWords).get(sampleDeadlines);
     buffer.position(buffer.limit() - blockEnds.length * Integer.BYTES).asIntBuffer().get(blockEnds);
     long previousEnd = 0;
     for (int blockEnd : blockEnds) {
@@ -78,17 +90,25 @@ public final class RunIndex {
       previousEnd = blockEnd;
     }
     return new RunIndex(
-        version, entryCount, contentChecksum, lastHashes, blockEnds, new BloomFilter(filterWords));
+        version,
+        entryCount,
+        contentChecksum,
+        lastHashes,
+        blockEnds,
+        new BloomFilter(filterWords),
+        sampleDeadlines);
   }
 
   public Bytes encode() {
-    int blockEndsOffset = HEADER_BYTES + (lastHashes.length + filter.words().length) * Long.BYTES;
+    int blockEndsOffset =
+        HEADER_BYTES
+            + (lastHashes.length + filter.words().length + sampleDeadlines.length) * Long.BYTES;
     var buffer =
         ByteBuffer.allocate(blockEndsOffset + blockEnds.length * Integer.BYTES)
             .order(ByteOrder.LITTLE_ENDIAN);
     buffer.putInt(version).putInt(entryCount).putInt(contentChecksum);
     buffer.putInt(lastHashes.length).putInt(filter.words().length);
-    buffer.asLongBuffer().put(lastHashes).put(filter.words());
+    buffer.asLongBuffer().put(lastHashes).put(filter.words()).put(sampleDeadlines);
     buffer.position(blockEndsOffset).asIntBuffer().put(blockEnds);
     return Bytes.wrap(buffer.array());
   }
@@ -174,6 +194,35 @@ public final class RunIndex {
   /** Returns the total length of the blocks. */
   public int getDataBytes() {
     return getPosition(getBlockCount());
+  }
+
+  /** Returns the block of a sample. Each byte of the run is equally likely to be in it. */
+  public int getSampleBlock(int sample) {
+    return findBlockAt((int) ((long) getDataBytes() * sample / SAMPLE_COUNT));
+  }
+
+  public boolean hasDeadlines() {
+    return sampleDeadlines.length > 0;
+  }
+
+  public boolean isSampleExpired(int sample, long time) {
+    return hasDeadlines() && sampleDeadlines[sample] <= time;
+  }
+
+  /** Adds the samples of {@code deadlinesByBlock}, unless none of them ever expires. */
+  RunIndex withDeadlines(LongList deadlinesByBlock) {
+    long[] deadlines = new long[SAMPLE_COUNT];
+    Arrays.setAll(deadlines, sample -> deadlinesByBlock.getLong(getSampleBlock(sample)));
+    return Arrays.stream(deadlines).allMatch(deadline -> deadline == Long.MAX_VALUE)
+        ? this
+        : new RunIndex(
+            EXPIRING_VERSION,
+            entryCount,
+            contentChecksum,
+            lastHashes,
+            blockEnds,
+            filter,
+            deadlines);
   }
 
   public long getLastHash(int block) {

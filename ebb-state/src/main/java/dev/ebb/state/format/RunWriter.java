@@ -20,20 +20,27 @@ public final class RunWriter {
   private final BloomFilter filter;
   private final Encoder buffer = new Encoder();
   private final LongArrayList lastHashes = new LongArrayList();
+  private final LongArrayList lastDeadlines = new LongArrayList();
   private final IntArrayList blockEnds = new IntArrayList();
   private final CRC32C contentChecksum = new CRC32C();
   private int writtenBytes;
   private int blockOffset;
   private int entryCount;
   private long lastHash;
+  private long lastDeadline;
 
   public RunWriter(DiskFile file, long maxEntryCount) {
     this.file = file;
     filter = BloomFilter.create(2 * maxEntryCount);
   }
 
-  /** Appends {@code entry}. Entries with equal hashes share a block, so a lookup reads one. */
+  /** Appends an entry without a deadline. */
   public void add(long hash, EntryCursor entry) throws IOException {
+    add(hash, entry, Long.MAX_VALUE);
+  }
+
+  /** Appends {@code entry}. Entries with equal hashes share a block, so a lookup reads one. */
+  public void add(long hash, EntryCursor entry, long deadline) throws IOException {
     if (buffer.getSize() - blockOffset >= BLOCK_BYTES && hash != lastHash) {
       finishBlock();
       if (buffer.getSize() >= BUFFER_BYTES) {
@@ -43,6 +50,7 @@ public final class RunWriter {
     entry.copyEntry(buffer);
     filter.add(KeyHash.mix(hash));
     lastHash = hash;
+    lastDeadline = deadline;
     entryCount++;
   }
 
@@ -55,13 +63,15 @@ public final class RunWriter {
     finishBlock();
     writeBuffer();
     return new RunIndex(
-        RunIndex.VERSION,
-        entryCount,
-        (int) contentChecksum.getValue(),
-        lastHashes.toLongArray(),
-        blockEnds.toIntArray(),
-        filter.shrink(
-            writtenBytes / entryCount >= LARGE_ENTRY_BYTES ? 2L * entryCount : entryCount));
+            RunIndex.VERSION,
+            entryCount,
+            (int) contentChecksum.getValue(),
+            lastHashes.toLongArray(),
+            blockEnds.toIntArray(),
+            filter.shrink(
+                writtenBytes / entryCount >= LARGE_ENTRY_BYTES ? 2L * entryCount : entryCount),
+            new long[0])
+        .withDeadlines(lastDeadlines);
   }
 
   private void finishBlock() {
@@ -70,6 +80,7 @@ public final class RunWriter {
         RunIndex.computeChecksum(new Bytes(buffer.getArray(), blockOffset, end - blockOffset)));
     contentChecksum.update(buffer.getArray(), end, RunIndex.CHECKSUM_BYTES);
     lastHashes.add(lastHash);
+    lastDeadlines.add(lastDeadline);
     blockEnds.add(getSizeBytes());
     blockOffset = buffer.getSize();
   }
