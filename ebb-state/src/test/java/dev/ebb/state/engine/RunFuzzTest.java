@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.DecodingException;
 import dev.ebb.simulation.Fuzzer;
+import dev.ebb.state.ChangeFeed;
 import dev.ebb.state.RunFile;
+import dev.ebb.state.StandbyStore;
 import dev.ebb.state.StateExport;
 import dev.ebb.state.TaskStore;
 import dev.ebb.state.format.RunIndex;
@@ -81,6 +83,29 @@ final class RunFuzzTest {
     for (int count = 0; count < inputCount; count++) {
       try (TaskStore target = node.openInactive(TestCluster.TASK, 2, List.of(), null).store) {
         target.importChunk(Bytes.wrap(fuzzer.mutate(chunks.get(count % chunks.size()))));
+      } catch (DecodingException _) {
+        refusalCount++;
+      }
+    }
+    assertThat(refusalCount).isBetween(1, inputCount - 1);
+  }
+
+  @Test
+  void mutatedChunkIsAppliedOrRefused() throws IOException {
+    ChangeFeed feed = writer.store.openChangeFeed().orElseThrow();
+    long cut = feed.cut();
+    cluster.simulation.runFor(Duration.ofSeconds(1));
+    var chunks = new ArrayList<byte[]>();
+    while (feed.getLastReadCut() < cut) {
+      chunks.add(feed.readChunk(1000).toByteArray());
+    }
+    int inputCount = Fuzzer.scaleCount(3000);
+    int refusalCount = 0;
+
+    for (int count = 0; count < inputCount; count++) {
+      try (StandbyStore standby =
+          node.engine.openStandby(TestCluster.TASK, feed.getBase(), null).join()) {
+        standby.addChunk(Bytes.wrap(fuzzer.mutate(chunks.get(count % chunks.size()))));
       } catch (DecodingException _) {
         refusalCount++;
       }

@@ -174,6 +174,77 @@ final class WorkingSetTest {
     assertThat(target.retryCount > 0).isEqualTo(isPartDamaged);
   }
 
+  @Test
+  void promotedStandbyReusesThePartsExceptForChangedEntries() throws IOException {
+    ObjectRange firstPart = parts.getLast();
+    var link = new StandbyLink(cluster.simulation, owner, cluster.addNode(8 << 20));
+    owner.putRange(0, 10, VALUE_BYTES + 1);
+    link.sendDelta();
+    cluster.simulation.runFor(Duration.ofSeconds(1));
+    owner.store.close();
+    owner = link.promote();
+    cluster.simulation.runFor(Duration.ofSeconds(1));
+
+    StoreClient recovered = recoverOnNewNode();
+
+    assertThat(parts).hasSize(2).endsWith(firstPart);
+    recovered.assertRange(10, HOT_KEY_COUNT, VALUE_BYTES);
+    assertThat(recovered.retryCount).isZero();
+    recovered.assertRange(0, 10, VALUE_BYTES + 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void standbyTakesUnchangedEntriesFromTheObjectStore(boolean isPartDamaged) throws IOException {
+    owner.putRange(0, 50, VALUE_BYTES + 1);
+    commitCheckpoint(owner);
+    owner.putRange(50, 100, VALUE_BYTES + 1);
+    if (isPartDamaged) {
+      damageRange(parts.getLast());
+    }
+    var link = new StandbyLink(cluster.simulation, owner, addNodeWithoutDownloads());
+    owner.putRange(100, 150, VALUE_BYTES + 1);
+
+    long copiedBytes = link.sendDelta();
+    cluster.simulation.runUntil(() -> !link.standby.isLoadingWorkingSet(), TestCluster.TIMEOUT);
+
+    assertThat(copiedBytes).isLessThan((KEY_COUNT - HOT_KEY_COUNT / 2) * VALUE_BYTES);
+    StoreClient promoted = link.promote();
+    promoted.assertRange(0, 150, VALUE_BYTES + 1);
+    promoted.assertRange(150, HOT_KEY_COUNT, VALUE_BYTES);
+    assertThat(promoted.retryCount > 0).isEqualTo(isPartDamaged);
+  }
+
+  @Test
+  void standbyLoadsTheEntriesThatEachBaseAdds() throws IOException {
+    var link = new StandbyLink(cluster.simulation, owner, addNodeWithoutDownloads());
+    link.sendDelta();
+    for (int pass = 0; pass < 3; pass++) {
+      owner.assertRange(HOT_KEY_COUNT, 2 * HOT_KEY_COUNT, VALUE_BYTES);
+    }
+    owner.store.prepareCheckpoints(sparseBundles::contains);
+
+    link.commitCheckpoint(() -> {});
+    cluster.simulation.runFor(Duration.ofSeconds(2));
+
+    StoreClient promoted = link.promote();
+    promoted.assertRange(0, 2 * HOT_KEY_COUNT, VALUE_BYTES);
+    assertThat(promoted.retryCount).isZero();
+  }
+
+  private TestCluster.Node addNodeWithoutDownloads() {
+    TestCluster.Node node = cluster.addNode(8 << 20);
+    node.getDisk().setCapacityBytes(DiskReserves.DOWNLOAD_BYTES - 1);
+    return node;
+  }
+
+  private StoredState commitCheckpoint(StoreClient client) {
+    StoredState state = cluster.simulation.await(client.startCheckpoint());
+    client.store.confirmCheckpoint(state);
+    parts = state.workingSet();
+    return state;
+  }
+
   private void damageRange(ObjectRange range) throws IOException {
     byte[] content = objectStore.get(range.name());
     content[(int) range.position() + range.length() - 1] ^= 1;
@@ -189,17 +260,14 @@ final class WorkingSetTest {
       }
       client.store.prepareCheckpoints(sparseBundles::contains);
       cluster.simulation.runFor(Duration.ofSeconds(2));
-      parts = cluster.simulation.await(client.startCheckpoint()).workingSet();
+      commitCheckpoint(client);
     }
   }
 
   private StoreClient recoverOnNewNode() {
-    StoredState state = cluster.simulation.await(owner.startCheckpoint());
-    parts = state.workingSet();
+    StoredState state = commitCheckpoint(owner);
     owner.store.close();
-    var node = cluster.addNode(8 << 20);
-    node.getDisk().setCapacityBytes(DiskReserves.DOWNLOAD_BYTES - 1); // No run becomes local.
-    StoreClient recovered = node.openInactive(TASK, 3, state.runs(), null);
+    StoreClient recovered = addNodeWithoutDownloads().openInactive(TASK, 3, state.runs(), null);
     recovered.store.adoptWorkingSet(parts);
     recovered.store.activate();
     recovered.awaitWritable();
