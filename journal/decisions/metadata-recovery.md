@@ -32,3 +32,6 @@ of the first history. Reading found it, and `MetadataRecoveryTest` now has that 
 
 Checkpoints and segments are deleted one upload and one heartbeat later. A leader that cannot reach the store now keeps all logs from shrinking,
 so it hands over after 30 s if the workers still upload. The snapshot's cost on a large cluster was not measured.
+
+A new leader first assumed that the uploaded snapshot named all members. If uploads failed across an election, a node that had just joined got tasks,
+and a recovery would not have looked for its log. The leader now trusts only the nodes that own a task until its own first upload (`MetadataLossTest`).

@@ -97,6 +97,20 @@ class MetadataLossTest {
     cluster.waitForWorkers(3);
   }
 
+  /** A recovery would not look for the log of a node that the snapshot does not name. */
+  @Test
+  void givesNoTaskToANodeThatNoLeaderHasUploaded() {
+    store.setAvailable(false);
+    cluster.scale(4);
+    cluster.runForMillis(5000);
+    cluster.electLeader(1);
+    cluster.runForMillis(20_000);
+    assertThat(cluster.getNode(6).listOwnRoutes()).isEmpty();
+
+    store.setAvailable(true);
+    cluster.waitForStatus(30, _ -> !cluster.getNode(6).listOwnRoutes().isEmpty());
+  }
+
   @Test
   void overwritesOneSnapshotInTheObjectStore() throws IOException {
     store.setLosingResponses(true);

@@ -18,6 +18,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -86,7 +88,12 @@ public final class HistoryVerifier implements AutoCloseable {
     this.coordinators = coordinators;
     this.onChanged = onChanged;
     storeChangeNanos = loop.getNanoTime();
-    uploadedNodes = Set.copyOf(state.getMembership().listExpectedNodes());
+    // The previous leader's last uploads may have failed, but it gave tasks to no missing node.
+    uploadedNodes =
+        state.getOwnerships().listLiveRoutes().stream()
+            .flatMap(route -> Stream.ofNullable(route.owner()))
+            .map(Incarnation::node)
+            .collect(Collectors.toUnmodifiableSet());
     beginTerm = new Command.BeginTerm(loop.getRandom().nextLong());
     var _ = metadata.submit(beginTerm);
     timer = loop.schedulePeriodically(STORE_INTERVAL, this::updateStore);
