@@ -12,11 +12,19 @@
 
 **Cost.** Each HTTP request starts a thread, so that the order of eviction is that of arrival. Not measured.
 
+## The HTTP server
+
+4,096 connections that sent nothing still filled the HTTP port until they timed out, since the JDK's server gives no handle to close one.
+
+| Option | Verdict |
+|---|---|
+| Replace that server's private set by reflection | It kept a cluster responsive under 8,192 such connections, but needs an `--add-opens`, and depends on the JDK's internal fields and locks. |
+| A TCP proxy in front | It would hide the client's socket from the check of local users. |
+| Netty's codec, with a virtual thread per connection | On one core, `/health` would queue behind every request that parses a large body. Not run. |
+| Netty's codec, with a platform thread from the first complete header on | Chosen. All three ports now share `UnauthenticatedChannels`, and `RequestExecutor` is gone. |
+
 ## What remains
 
-- 4,096 connections that send nothing still fill the HTTP port until they time out. The JDK's server gives no handle to close one, so this needs another server.
-  Replacing that server's private set by reflection kept a cluster responsive under 8,192 such connections. It was undone, since it needs an `--add-opens` and depends on the JDK's internal fields and locks.
-  A TCP proxy in front would hide the client's socket from the check of local users.
 - `consume` can overwrite any group's offsets. Only rights per group would prevent that.
 - Without credentials, any local user reaches the Kafka and internal ports. The HTTP port's check reads `/proc/net/tcp` for each request. On these ports it would run
   for each connection, also during a failover. It was not tried.

@@ -1,8 +1,7 @@
 package dev.ebb.admin;
 
-import com.sun.net.httpserver.HttpServer;
 import dev.ebb.admin.http.AccessPolicy;
-import dev.ebb.admin.http.HttpServers;
+import dev.ebb.admin.http.HttpServer;
 import dev.ebb.admin.http.Json;
 import dev.ebb.admin.http.Route;
 import dev.ebb.admin.http.Router;
@@ -42,9 +41,9 @@ public final class AdminServer implements AutoCloseable {
     addRoutes(new AdminRoutes(leader.andThen(CompletableFuture::join)).createRoutes());
     var topicClient = new TopicClient(loop, network, coordinators);
     addRoutes(TopicRoutes.createRoutes(topicClient));
-    server = HttpServers.startServer(address, router, policy.getTls().orElse(null));
+    server = new HttpServer(address, router, policy.getTls().orElse(null));
     String scheme = policy.getTls().isPresent() ? "https://" : "http://";
-    url = URI.create(scheme + new Address(address.host(), server.getAddress().getPort()));
+    url = URI.create(scheme + new Address(address.host(), server.getPort()));
     workerTracking = topicClient.trackWorkers();
   }
 
@@ -78,6 +77,6 @@ public final class AdminServer implements AutoCloseable {
   @Override
   public void close() {
     workerTracking.cancel();
-    server.stop(0);
+    server.close();
   }
 }

@@ -118,7 +118,8 @@ class ArchitectureTest {
 
   @ParameterizedTest
   @CsvSource({
-    "io.netty.., dev.ebb.cluster.system dev.ebb.cluster.security dev.ebb.gateway.kafka",
+    "io.netty.., dev.ebb.admin.http dev.ebb.cluster.system dev.ebb.cluster.security"
+        + " dev.ebb.gateway.kafka",
     "org.apache.kafka.., dev.ebb.gateway.. dev.ebb.cli..",
     "org.apache.ratis.., dev.ebb.coordinator.consensus",
     "software.amazon.., dev.ebb.state.objects dev.ebb.cli.."

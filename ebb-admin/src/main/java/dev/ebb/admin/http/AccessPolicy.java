@@ -1,7 +1,5 @@
 package dev.ebb.admin.http;
 
-import com.sun.net.httpserver.Headers;
-import com.sun.net.httpserver.HttpExchange;
 import dev.ebb.cluster.security.NodeCredentials;
 import dev.ebb.cluster.security.Right;
 import dev.ebb.cluster.security.Tls;
@@ -12,7 +10,6 @@ import java.util.Base64;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -42,51 +39,48 @@ public final class AccessPolicy {
   }
 
   /** Refuses what a page of another site can make a browser send, also by DNS rebinding. */
-  void checkOrigin(HttpExchange exchange) {
-    Headers headers = exchange.getRequestHeaders();
-    String host = getHeader(headers, "Host");
+  void checkOrigin(Request request) {
+    String host = request.getHeader("Host");
     // A browser always sends a host, and never adds a bearer token by itself.
-    if (!host.isEmpty() && !isKnownHost(host) && findBearer(headers).isEmpty()) {
+    if (!host.isEmpty() && !isKnownHost(host) && findBearer(request).isEmpty()) {
       throw createForbidden("the Host header does not name this node; see --http-host");
     }
-    String origin = getHeader(headers, "Origin");
+    String origin = request.getHeader("Origin");
     boolean isSameOrigin =
         List.of("", "http://" + host, "https://" + host).contains(origin)
-            && List.of("", "none", "same-origin").contains(getHeader(headers, "Sec-Fetch-Site"));
+            && List.of("", "none", "same-origin").contains(request.getHeader("Sec-Fetch-Site"));
     boolean isFollowedLink =
-        exchange.getRequestMethod().equals("GET")
-            && getHeader(headers, "Sec-Fetch-Dest").equals("document");
+        request.method().equals("GET") && request.getHeader("Sec-Fetch-Dest").equals("document");
     if (!isSameOrigin && !isFollowedLink) {
       throw createForbidden("cross-site requests are refused");
     }
   }
 
-  void checkRights(HttpExchange exchange, List<Right> rights) {
+  void checkRights(Request request, List<Right> rights) {
     if (rights.contains(Right.NONE)) {
       return;
     }
     if (!credentials.isAuthenticationRequired()) {
-      checkAuthentication(exchange);
+      checkAuthentication(request);
       return;
     }
-    User user = authenticateUser(exchange);
+    User user = authenticateUser(request);
     if (Collections.disjoint(user.rights(), rights)) {
       throw createForbidden("user '" + user.name() + "' lacks the " + rights.getFirst() + " right");
     }
   }
 
-  void checkAuthentication(HttpExchange exchange) {
+  void checkAuthentication(Request request) {
     if (credentials.isAuthenticationRequired()) {
-      authenticateUser(exchange);
-    } else if (!credentials.permitsPeer(exchange.getLocalAddress(), exchange.getRemoteAddress())) {
+      authenticateUser(request);
+    } else if (!credentials.permitsPeer(request.localAddress(), request.remoteAddress())) {
       throw createForbidden(NodeCredentials.PEER_REFUSAL);
     }
   }
 
-  private User authenticateUser(HttpExchange exchange) {
-    Headers headers = exchange.getRequestHeaders();
-    return findBearer(headers)
-        .or(() -> findBasicUser(headers))
+  private User authenticateUser(Request request) {
+    return findBearer(request)
+        .or(() -> findBasicUser(request))
         .orElseThrow(AccessPolicy::createUnauthorized);
   }
 
@@ -98,14 +92,14 @@ public final class AccessPolicy {
             || ADDRESS_LITERAL.matcher(matcher.group(1)).matches());
   }
 
-  private Optional<User> findBearer(Headers headers) {
-    return readAuthorization(headers, BEARER_PREFIX).flatMap(this::findUser);
+  private Optional<User> findBearer(Request request) {
+    return readAuthorization(request, BEARER_PREFIX).flatMap(this::findUser);
   }
 
   /** This is the scheme for which a browser prompts. The password is the token. */
-  private Optional<User> findBasicUser(Headers headers) {
+  private Optional<User> findBasicUser(Request request) {
     String[] nameAndToken =
-        readAuthorization(headers, BASIC_PREFIX)
+        readAuthorization(request, BASIC_PREFIX)
             .map(AccessPolicy::decodeBase64)
             .orElse("")
             .split(":", 2);
@@ -118,8 +112,8 @@ public final class AccessPolicy {
     return credentials.getUsers().stream().filter(user -> user.hasToken(token)).findFirst();
   }
 
-  private static Optional<String> readAuthorization(Headers headers, String prefix) {
-    String value = getHeader(headers, "Authorization");
+  private static Optional<String> readAuthorization(Request request, String prefix) {
+    String value = request.getHeader("Authorization");
     return value.regionMatches(true, 0, prefix, 0, prefix.length())
         ? Optional.of(value.substring(prefix.length()).strip())
         : Optional.empty();
@@ -131,10 +125,6 @@ public final class AccessPolicy {
     } catch (IllegalArgumentException _) {
       throw createUnauthorized();
     }
-  }
-
-  private static String getHeader(Headers headers, String name) {
-    return Objects.requireNonNullElse(headers.getFirst(name), "");
   }
 
   private static HttpException createUnauthorized() {

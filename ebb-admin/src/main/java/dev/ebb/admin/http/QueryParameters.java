@@ -16,7 +16,7 @@ public final class QueryParameters {
 
   /** Refuses other names than {@code knownNames}, since a misspelled one would go unnoticed. */
   public QueryParameters(Request request, Set<String> knownNames) {
-    String query = Objects.requireNonNullElse(request.exchange().getRequestURI().getRawQuery(), "");
+    String query = Objects.requireNonNullElse(request.uri().getRawQuery(), "");
     for (String parameter : query.isEmpty() ? new String[0] : query.split("&", -1)) {
       String[] parts = parameter.split("=", 2);
       if (parts.length != 2 || !knownNames.contains(parts[0])) {

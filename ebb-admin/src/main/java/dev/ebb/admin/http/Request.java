@@ -1,29 +1,46 @@
 package dev.ebb.admin.http;
 
-import com.sun.net.httpserver.HttpExchange;
+import io.netty.handler.codec.http.HttpHeaders;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.HttpURLConnection;
+import java.net.SocketAddress;
+import java.net.URI;
 import java.util.Locale;
 
 /**
- * A request that matched a {@link Route}.
+ * An HTTP request.
  *
  * @param pathSuffix the decoded part of the path that matched the route's {@code *}
  */
-public record Request(HttpExchange exchange, String pathSuffix) {
+public record Request(
+    String method,
+    URI uri,
+    HttpHeaders headers,
+    SocketAddress localAddress,
+    SocketAddress remoteAddress,
+    InputStream body,
+    String pathSuffix) {
+  /** Returns the first value of a header, or an empty string. */
+  public String getHeader(String name) {
+    return headers.get(name, "");
+  }
+
+  Request withPathSuffix(String suffix) {
+    return new Request(method, uri, headers, localAddress, remoteAddress, body, suffix);
+  }
+
   /** Returns the body, or refuses the request if its type is another or it is too large. */
   public byte[] readBody(String expectedContentType, int maxBytes) throws IOException {
-    String contentType = exchange.getRequestHeaders().getFirst("Content-Type");
-    if (contentType == null
-        || !contentType.toLowerCase(Locale.ROOT).startsWith(expectedContentType)) {
+    if (!getHeader("Content-Type").toLowerCase(Locale.ROOT).startsWith(expectedContentType)) {
       throw new HttpException(
           HttpURLConnection.HTTP_UNSUPPORTED_TYPE, "Content-Type must be " + expectedContentType);
     }
-    byte[] body = exchange.getRequestBody().readNBytes(maxBytes + 1);
-    if (body.length > maxBytes) {
+    byte[] bytes = body.readNBytes(maxBytes + 1);
+    if (bytes.length > maxBytes) {
       throw new HttpException(
           HttpURLConnection.HTTP_ENTITY_TOO_LARGE, "the body exceeds " + maxBytes + " bytes");
     }
-    return body;
+    return bytes;
   }
 }

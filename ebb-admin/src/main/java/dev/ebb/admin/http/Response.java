@@ -1,36 +1,72 @@
 package dev.ebb.admin.http;
 
-import com.sun.net.httpserver.HttpExchange;
+import dev.ebb.api.codec.Bytes;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.OutputStreamWriter;
 import java.net.HttpURLConnection;
 import java.nio.charset.StandardCharsets;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.OptionalLong;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamWriteFeature;
 
 /** A response with a UTF-8 body. */
 public record Response(int statusCode, Map<String, String> headers, Body body) {
-  /** A streamed response holds memory that other requests wait for. */
-  private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(10);
+  /** A response's content, which is written at most once, and then closed. */
+  public interface Body extends AutoCloseable {
+    OptionalLong getLength();
 
-  /** Sends the status line, the headers and the content. It is called once. */
-  @FunctionalInterface
-  public interface Body {
-    void sendTo(HttpExchange exchange, int statusCode) throws IOException;
+    void writeTo(OutputStream output) throws IOException;
+
+    @Override
+    default void close() {}
+  }
+
+  private record TextBody(Bytes text) implements Body {
+    @Override
+    public OptionalLong getLength() {
+      return OptionalLong.of(text.length());
+    }
+
+    @Override
+    public void writeTo(OutputStream output) throws IOException {
+      output.write(text.array(), text.offset(), text.length());
+    }
+  }
+
+  private record StreamedJsonBody(Object value, Runnable onEnd) implements Body {
+    @Override
+    public OptionalLong getLength() {
+      return OptionalLong.empty();
+    }
+
+    @Override
+    public void writeTo(OutputStream output) throws IOException {
+      var writer = new OutputStreamWriter(output, StandardCharsets.UTF_8);
+      try {
+        Json.MAPPER
+            .writer()
+            .without(StreamWriteFeature.AUTO_CLOSE_TARGET)
+            .writeValue(writer, value);
+      } catch (JacksonException e) {
+        throw new IOException(e);
+      }
+      writer.append('\n').flush();
+    }
+
+    @Override
+    public void close() {
+      onEnd.run();
+    }
   }
 
   public static Response create(int statusCode, String contentType, String text) {
     return new Response(
         statusCode,
         Map.of("Content-Type", contentType),
-        (exchange, status) -> {
-          byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
-          exchange.sendResponseHeaders(status, bytes.length == 0 ? -1 : bytes.length);
-          exchange.getResponseBody().write(bytes);
-        });
+        new TextBody(Bytes.wrap(text.getBytes(StandardCharsets.UTF_8))));
   }
 
   /**
@@ -41,24 +77,7 @@ public record Response(int statusCode, Map<String, String> headers, Body body) {
     return new Response(
         HttpURLConnection.HTTP_OK,
         Map.of("Content-Type", Json.CONTENT_TYPE),
-        (exchange, status) -> {
-          try {
-            exchange.sendResponseHeaders(status, 0);
-            var output =
-                new OutputStreamWriter(
-                    new TimedOutputStream(exchange.getResponseBody(), WRITE_TIMEOUT),
-                    StandardCharsets.UTF_8);
-            Json.MAPPER
-                .writer()
-                .without(StreamWriteFeature.AUTO_CLOSE_TARGET)
-                .writeValue(output, value);
-            output.append('\n').flush();
-          } catch (JacksonException e) {
-            throw new IOException(e);
-          } finally {
-            onEnd.run();
-          }
-        });
+        new StreamedJsonBody(value, onEnd));
   }
 
   /** Returns status 200 with {@code value} as JSON. */
@@ -74,13 +93,6 @@ public record Response(int statusCode, Map<String, String> headers, Body body) {
     var extendedHeaders = new HashMap<>(headers);
     extendedHeaders.put(name, value);
     return new Response(statusCode, extendedHeaders, body);
-  }
-
-  void sendTo(HttpExchange exchange) throws IOException {
-    headers.forEach(exchange.getResponseHeaders()::set);
-    exchange.getResponseHeaders().set("X-Content-Type-Options", "nosniff");
-    exchange.getResponseHeaders().set("X-Frame-Options", "DENY");
-    body.sendTo(exchange, statusCode);
   }
 
   private static String formatJson(Object value) {

@@ -1,18 +1,20 @@
 package dev.ebb.admin.http;
 
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpHandler;
 import dev.ebb.cluster.security.Right;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Semaphore;
 import java.util.stream.Collectors;
 
 /** Passes each request to the first route that matches it. Routes may be added while it serves. */
-public final class Router implements HttpHandler {
-  private final List<Route> routes = new CopyOnWriteArrayList<>();
+public final class Router {
+  public static final int MAX_AUTHORIZED_REQUESTS = 128;
 
+  private final Semaphore requestPermits = new Semaphore(MAX_AUTHORIZED_REQUESTS);
+  private final List<Route> routes = new CopyOnWriteArrayList<>();
   private final AccessPolicy policy;
 
   public Router(AccessPolicy policy) {
@@ -23,37 +25,36 @@ public final class Router implements HttpHandler {
     routes.addAll(addedRoutes);
   }
 
-  @Override
-  public void handle(HttpExchange exchange) throws IOException {
-    try (exchange) {
-      createResponse(exchange).sendTo(exchange);
+  /** Runs {@code onAuthorized} before the handler of a route that needs a right. */
+  Response createResponse(Request request, Runnable onAuthorized) throws IOException {
+    policy.checkOrigin(request);
+    String path = Objects.requireNonNullElse(request.uri().getPath(), "");
+    Route route = findRoute(request, path);
+    policy.checkRights(request, route.rights());
+    Request matched = request.withPathSuffix(path.substring(route.getPrefix().length()));
+    if (route.rights().contains(Right.NONE)) {
+      return route.handler().handle(matched);
     }
-  }
-
-  private Response createResponse(HttpExchange exchange) throws IOException {
+    if (!requestPermits.tryAcquire()) {
+      throw new HttpException(
+          HttpURLConnection.HTTP_UNAVAILABLE,
+          "the node is serving " + MAX_AUTHORIZED_REQUESTS + " other requests");
+    }
     try {
-      policy.checkOrigin(exchange);
-      String path = exchange.getRequestURI().getPath();
-      Route route = findRoute(exchange, path);
-      policy.checkRights(exchange, route.rights());
-      if (!route.rights().contains(Right.NONE)) {
-        RequestExecutor.admitRequest(exchange);
-      }
-      return route
-          .handler()
-          .handle(new Request(exchange, path.substring(route.getPrefix().length())));
-    } catch (HttpException refusal) {
-      return refusal.getResponse();
+      onAuthorized.run();
+      return route.handler().handle(matched);
+    } finally {
+      requestPermits.release();
     }
   }
 
-  private Route findRoute(HttpExchange exchange, String path) {
+  private Route findRoute(Request request, String path) {
     for (Route route : routes) {
-      if (route.method().equals(exchange.getRequestMethod()) && route.matchesPath(path)) {
+      if (route.method().equals(request.method()) && route.matchesPath(path)) {
         return route;
       }
     }
-    policy.checkAuthentication(exchange);
+    policy.checkAuthentication(request);
     String routeNames =
         routes.stream()
             .map(route -> route.method() + " " + route.path())

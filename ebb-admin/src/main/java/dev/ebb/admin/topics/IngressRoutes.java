@@ -12,7 +12,6 @@ import dev.ebb.gateway.rpc.TopicClient;
 import dev.ebb.gateway.rpc.TopicWriter;
 import dev.ebb.worker.topic.ProducerBatch;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.Objects;
@@ -44,14 +43,12 @@ public final class IngressRoutes {
   }
 
   Response writeLines(Request request) throws IOException {
-    String declaredLength = request.exchange().getRequestHeaders().getFirst("Content-Length");
+    String declaredLength = request.getHeader("Content-Length");
     int reservedBytes =
-        declaredLength == null
+        declaredLength.isEmpty()
             ? MAX_BODY_BYTES
             : Math.clamp(Long.parseLong(declaredLength), 0, MAX_BODY_BYTES);
     if (!bodyBytes.tryAcquire(reservedBytes)) {
-      // A client that is still sending would see a reset instead of the response.
-      request.exchange().getRequestBody().transferTo(OutputStream.nullOutputStream());
       throw new RpcException(
           RpcException.Kind.OVERLOADED,
           "backpressure: too many bytes are in flight, so repeat the request");

@@ -2,7 +2,6 @@ package dev.ebb.admin.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.sun.net.httpserver.HttpServer;
 import dev.ebb.cluster.Address;
 import dev.ebb.cluster.security.NodeCredentials;
 import dev.ebb.cluster.security.Right;
@@ -89,14 +88,14 @@ class AccessPolicyTest {
             new Route("GET", "/health", Right.NONE, handler),
             new Route("GET", "/monitor", Right.MONITOR, handler),
             new Route("POST", "/administer", Right.ADMINISTER, handler)));
-    HttpServer server = HttpServers.startServer(new Address("127.0.0.1", 0), router, null);
-    try (var socket = new Socket("127.0.0.1", server.getAddress().getPort())) {
+    HttpServer server = new HttpServer(new Address("127.0.0.1", 0), router, null);
+    try (var socket = new Socket("127.0.0.1", server.getPort())) {
       String request = route + " HTTP/1.1\r\n" + headers.replace("|", "\r\n") + "\r\n\r\n";
       socket.getOutputStream().write(request.getBytes(StandardCharsets.UTF_8));
       var statusLine = new String(socket.getInputStream().readNBytes(12), StandardCharsets.UTF_8);
       return Integer.parseInt(statusLine.substring("HTTP/1.1 ".length()));
     } finally {
-      server.stop(0);
+      server.close();
     }
   }
 }

@@ -98,6 +98,7 @@ public final class NodeCommand implements Callable<Integer> {
               options.getAdvertisedHost(),
               options.security.getCredentials());
       monitor.observeNetwork(network);
+      monitor.observeWatchdogLoop(replicaLoop);
       startHttpServer(replicaLoop, network, store);
       WorkerRole workerRole =
           options.hasRole(Role.WORKER)

@@ -1,11 +1,13 @@
 package dev.ebb.cli.node;
 
 import dev.ebb.admin.monitoring.Observable;
+import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.system.NettyNetwork;
 import dev.ebb.coordinator.ClusterOverview;
 import dev.ebb.coordinator.Coordinator;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** A node as probes and Prometheus see it, from before it has started. */
@@ -13,6 +15,13 @@ final class NodeMonitor implements Observable {
   private volatile @Nullable Node node;
   private volatile @Nullable Coordinator coordinator;
   private volatile @Nullable NettyNetwork network;
+
+  /** User code may block the worker's loop, which the watchdog judges by the record timeout. */
+  private volatile Executor watchdogLoop = Runnable::run;
+
+  void observeWatchdogLoop(EventLoop loop) {
+    watchdogLoop = loop;
+  }
 
   void observeNetwork(NettyNetwork startedNetwork) {
     network = startedNetwork;
@@ -28,7 +37,7 @@ final class NodeMonitor implements Observable {
 
   @Override
   public CompletableFuture<Void> probeLoop() {
-    return findMembershipProblem().thenAccept(_ -> {});
+    return CompletableFuture.runAsync(() -> {}, watchdogLoop);
   }
 
   @Override

@@ -2,11 +2,12 @@ package dev.ebb.cli.training;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
-import dev.ebb.admin.http.HttpServers;
 import dev.ebb.cluster.Address;
 import dev.ebb.state.objects.S3ObjectStore;
 import java.io.IOException;
 import java.net.HttpURLConnection;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -23,7 +24,10 @@ final class S3Training {
   private S3Training() {}
 
   static void sendRequests() throws IOException {
-    HttpServer server = HttpServers.startServer(new Address(HOST, 0), S3Training::respond, null);
+    HttpServer server =
+        HttpServer.create(
+            new InetSocketAddress(InetAddress.ofLiteral(HOST), 0), 0, "/", S3Training::respond);
+    server.start();
     try (var store =
         S3ObjectStore.open(
             URI.create("s3://training"),

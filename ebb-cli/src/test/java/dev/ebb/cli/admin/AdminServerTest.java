@@ -7,7 +7,7 @@ import dev.ebb.admin.AdminMessage;
 import dev.ebb.admin.AdminServer;
 import dev.ebb.admin.UploadRoutes;
 import dev.ebb.admin.http.AccessPolicy;
-import dev.ebb.admin.http.HttpServers;
+import dev.ebb.admin.http.Router;
 import dev.ebb.cli.client.AdminClient;
 import dev.ebb.cluster.Address;
 import dev.ebb.cluster.NodeId;
@@ -134,7 +134,7 @@ class AdminServerTest {
   @Test
   void refusesMalformedAndOversizedRequestsWhileOthersAreIncomplete() throws IOException {
     var incomplete = new ArrayList<Socket>();
-    for (int count = 0; count < HttpServers.MAX_REQUESTS / 2; count++) {
+    for (int count = 0; count < Router.MAX_AUTHORIZED_REQUESTS / 2; count++) {
       incomplete.add(sendRaw("GET /sta"));
     }
     String post = "POST /scale HTTP/1.1\r\nContent-Type: application/json\r\nContent-Length: ";
@@ -145,7 +145,8 @@ class AdminServerTest {
     assertThat(readStatusLine(sendRaw(post + "5000\r\n\r\n" + " ".repeat(5000)))).contains("413");
     assertThat(
             readStatusLine(sendRaw("GET / HTTP/1.1\r\nName: " + "x".repeat(20_000) + "\r\n\r\n")))
-        .isNull();
+        .satisfiesAnyOf(
+            line -> assertThat(line).contains("400"), line -> assertThat(line).isNull());
     assertThat(readStatusLine(sendRaw("GET /status HTTP/1.1\r\n\r\n"))).contains("200");
     for (Socket socket : incomplete) {
       assertThat(readStatusLine(socket)).isNull();
@@ -157,7 +158,7 @@ class AdminServerTest {
   void servesARequestWhileManyUnauthorizedConnectionsAreOpen(String prefix) throws IOException {
     var sockets = new ArrayList<Socket>();
     try {
-      for (int count = 0; count < 3 * HttpServers.MAX_REQUESTS; count++) {
+      for (int count = 0; count < 3 * Router.MAX_AUTHORIZED_REQUESTS; count++) {
         sockets.add(sendRaw(prefix));
       }
 
@@ -207,7 +208,7 @@ class AdminServerTest {
 
   private Socket sendRaw(String request) throws IOException {
     var socket = new Socket(server.getUrl().getHost(), server.getUrl().getPort());
-    socket.setSoTimeout((int) HttpServers.REQUEST_TIMEOUT.multipliedBy(6).toMillis());
+    socket.setSoTimeout(30_000);
     socket.getOutputStream().write(request.getBytes(StandardCharsets.US_ASCII));
     return socket;
   }

@@ -5,9 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
-import dev.ebb.admin.http.HttpServers;
 import dev.ebb.admin.http.Json;
-import dev.ebb.cluster.Address;
+import dev.ebb.cli.MockHttpServers;
 import dev.ebb.coordinator.ClusterStatus;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -49,7 +48,7 @@ class ElectionRetryTest {
             exchange.getResponseBody().write(Json.MAPPER.writeValueAsBytes(response.body));
           }
         };
-    server = HttpServers.startServer(new Address("127.0.0.1", 0), handler, null);
+    server = MockHttpServers.startServer(handler);
   }
 
   @AfterEach

@@ -5,9 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
-import dev.ebb.admin.http.HttpServers;
+import dev.ebb.cli.MockHttpServers;
 import dev.ebb.cli.client.AdminClient;
-import dev.ebb.cluster.Address;
 import java.net.URI;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -23,7 +22,7 @@ class HttpSourceClusterTest {
             exchange.getResponseBody().write(new byte[] {'{', '}'});
           }
         };
-    HttpServer server = HttpServers.startServer(new Address("127.0.0.1", 0), handler, null);
+    HttpServer server = MockHttpServers.startServer(handler);
     var url = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
 
     try (var client = new AdminClient(url, null)) {

@@ -4,8 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
-import dev.ebb.admin.http.HttpServers;
-import dev.ebb.cluster.Address;
+import dev.ebb.cli.MockHttpServers;
 import java.net.URI;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -24,7 +23,7 @@ class RetryingClientTest {
             }
           }
         };
-    HttpServer server = HttpServers.startServer(new Address("127.0.0.1", 0), handler, null);
+    HttpServer server = MockHttpServers.startServer(handler);
     var url = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
 
     try (var client = new RetryingClient(new AdminClient(url, null))) {

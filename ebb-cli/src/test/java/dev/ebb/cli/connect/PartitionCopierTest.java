@@ -5,15 +5,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
-import dev.ebb.admin.http.HttpServers;
 import dev.ebb.admin.http.Json;
 import dev.ebb.admin.http.QueryParameters;
 import dev.ebb.admin.http.Request;
 import dev.ebb.admin.topics.SourceRoute;
+import dev.ebb.cli.MockHttpServers;
 import dev.ebb.cli.client.AdminClient;
 import dev.ebb.cli.client.RetryingClient;
-import dev.ebb.cluster.Address;
 import dev.ebb.gateway.rpc.SourceWriter;
+import io.netty.handler.codec.http.EmptyHttpHeaders;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Instant;
@@ -45,8 +45,7 @@ class PartitionCopierTest {
 
   private final AtomicLong storedOffset = new AtomicLong();
   private final List<Long> storedTimestamps = new CopyOnWriteArrayList<>();
-  private final HttpServer server =
-      HttpServers.startServer(new Address("127.0.0.1", 0), this::appendBatch, null);
+  private final HttpServer server = MockHttpServers.startServer(this::appendBatch);
   private final RetryingClient client =
       new RetryingClient(
           new AdminClient(URI.create("http://127.0.0.1:" + server.getAddress().getPort()), null));
@@ -244,7 +243,14 @@ class PartitionCopierTest {
     try (exchange) {
       var query =
           new QueryParameters(
-              new Request(exchange, ""),
+              new Request(
+                  "POST",
+                  exchange.getRequestURI(),
+                  EmptyHttpHeaders.INSTANCE,
+                  exchange.getLocalAddress(),
+                  exchange.getRemoteAddress(),
+                  exchange.getRequestBody(),
+                  ""),
               Set.of(
                   "source",
                   "name",

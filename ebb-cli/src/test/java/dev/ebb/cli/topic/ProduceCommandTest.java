@@ -4,8 +4,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
-import dev.ebb.admin.http.HttpServers;
-import dev.ebb.cluster.Address;
+import dev.ebb.cli.MockHttpServers;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -32,7 +31,7 @@ class ProduceCommandTest {
                 .write("{\"producer\":\"1\"}".getBytes(StandardCharsets.UTF_8));
           }
         };
-    HttpServer server = HttpServers.startServer(new Address("127.0.0.1", 0), handler, null);
+    HttpServer server = MockHttpServers.startServer(handler);
     Path file = Files.writeString(directory.resolve("lines"), "1\n2\n");
     ProduceCommand command =
         CommandLine.populateCommand(

@@ -19,7 +19,8 @@ public final class Tls {
   public static final String KEY_FILE = "tls.key";
   public static final String CERTIFICATE_FILE = "tls.crt";
   public static final String AUTHORITY_FILE = "ca.crt";
-  public static final String PROTOCOL = "TLSv1.3";
+
+  private static final String PROTOCOL = "TLSv1.3";
 
   private final JdkSslContext serverContext;
   private final JdkSslContext clientContext;
@@ -64,10 +65,6 @@ public final class Tls {
     } catch (SSLKeyException failure) {
       throw new UncheckedIOException(failure);
     }
-  }
-
-  public SSLContext getServerContext() {
-    return serverContext.context();
   }
 
   public void addServerHandler(Channel channel) {

@@ -2,7 +2,6 @@ package dev.ebb.admin.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.sun.net.httpserver.HttpServer;
 import dev.ebb.cluster.Address;
 import dev.ebb.cluster.security.NodeCredentials;
 import dev.ebb.cluster.security.Right;
@@ -16,7 +15,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
-class RequestExecutorTest {
+class RouterTest {
   private final HttpClient client = HttpClient.newHttpClient();
 
   @Test
@@ -33,9 +32,9 @@ class RequestExecutorTest {
         List.of(
             new Route("GET", "/health", Right.NONE, _ -> Response.createJson("ok")),
             new Route("GET", "/status", Right.MONITOR, blockingHandler)));
-    HttpServer server = HttpServers.startServer(new Address("127.0.0.1", 0), router, null);
+    HttpServer server = new HttpServer(new Address("127.0.0.1", 0), router, null);
     try {
-      for (int count = 0; count < HttpServers.MAX_REQUESTS; count++) {
+      for (int count = 0; count < Router.MAX_AUTHORIZED_REQUESTS; count++) {
         fetchStatusCode(server, "/status");
         assertThat(startedRequests.tryAcquire(1, TimeUnit.MINUTES)).isTrue();
       }
@@ -45,12 +44,12 @@ class RequestExecutorTest {
     } finally {
       response.complete(Response.createJson("ok"));
       client.shutdownNow();
-      server.stop(0);
+      server.close();
     }
   }
 
   private CompletableFuture<Integer> fetchStatusCode(HttpServer server, String path) {
-    var url = URI.create("http://127.0.0.1:" + server.getAddress().getPort() + path);
+    var url = URI.create("http://127.0.0.1:" + server.getPort() + path);
     return client
         .sendAsync(HttpRequest.newBuilder(url).build(), HttpResponse.BodyHandlers.discarding())
         .orTimeout(1, TimeUnit.MINUTES)
