@@ -85,6 +85,33 @@ class WatermarkOrderTest {
     assertThat(cluster.getTexts("out")).containsExactly("40");
   }
 
+  @ParameterizedTest(name = "the reader is paused: {0}")
+  @ValueSource(booleans = {false, true})
+  void waitsForRestOfBurstAfterIdlePeriod(boolean isReaderPaused) {
+    var cluster =
+        new ManualCluster(
+            SHARD_COUNT,
+            pipeline ->
+                countWindows(trackTimes(pipeline, "in")
+// A record for the paused reader would hold the summary of the idle period for it.
+.filter("select", timeMs -> timeMs < 900).startNewChain().keyBy(_ -> 0L, KeyType.LONG)));
+    cluster.sendTexts(SOURCE, List.of("10"));
+    cluster.runUntilIdle();
+
+    if (isReaderPaused) {
+      cluster.pausedTasks.addAll(List.of(new TaskId(1, 0), new TaskId(1, 1)));
+    }
+    cluster.advanceTime(3 * IDLE_TIMEOUT_MS);
+    cluster.sendTexts(SOURCE, List.of("900"));
+    cluster.pausedTasks.clear();
+    cluster.advanceTime(IDLE_TIMEOUT_MS / 2);
+    cluster.sendTexts(new TaskId(0, 1), List.of("150"));
+    cluster.advanceTime(3 * IDLE_TIMEOUT_MS);
+
+    assertThat(cluster.getTexts("late")).isEmpty();
+    assertThat(cluster.getTexts("out")).containsExactly("1", "1");
+  }
+
   @Test
   void waitsForPausedTaskWhileOtherTopicAdvances() {
     var cluster =

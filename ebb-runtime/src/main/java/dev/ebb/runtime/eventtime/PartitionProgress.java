@@ -14,6 +14,7 @@ import java.util.TreeMap;
  * @param activityMs the available time of the producers' last plausible batch
  * @param oldShardClocks see {@link OldShardClocks}
  * @param skippedSinceMs the task time at which the producers turned idle or skewed, or 0
+ * @param resumedMs the task time at which the partition last stopped being idle, or 0
  * @param hasStarted whether the partition has had a batch, a connector or an operator's command
  */
 public record PartitionProgress(
@@ -24,6 +25,7 @@ public record PartitionProgress(
     Map<Long, EventClock> clocksBySource,
     MergedWatermark merged,
     long skippedSinceMs,
+    long resumedMs,
     boolean hasStarted) {
   public static final PartitionProgress INITIAL =
       new PartitionProgress(
@@ -33,7 +35,7 @@ public record PartitionProgress(
           /* oldShardClocks= */ Map.of(),
           /* clocksBySource= */ Map.of(),
           MergedWatermark.INITIAL,
-          /* skippedSinceMs= */ 0,
+          /* skippedSinceMs= */ 0, /* resumedMs= */ 0,
           /* hasStarted= */ false);
 
   /**
@@ -79,7 +81,7 @@ public record PartitionProgress(
         oldShardClocks,
         clocksBySource,
         MergedWatermark.INITIAL,
-        /* skippedSinceMs= */ 0,
+        /* skippedSinceMs= */ 0, /* resumedMs= */ 0,
         all.stream().anyMatch(PartitionProgress::hasStarted));
   }
 

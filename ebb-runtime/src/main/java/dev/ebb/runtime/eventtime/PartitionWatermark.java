@@ -25,19 +25,21 @@ public final class PartitionWatermark {
   private Map<Long, EventClock> clocksBySource;
   private MergedWatermark merged;
   private long skippedSinceMs;
+  private long resumedMs;
   private boolean hasStarted;
 
   public PartitionWatermark(EventTimeSettings settings, PartitionProgress progress, long nowMs) {
     this.settings = settings;
     idleTimeoutMs = settings.idleTimeout().toMillis();
     maxLagMs = settings.getMaxLag().toMillis();
-    producers = new ProducerTracker(settings, progress.producers(), nowMs);
+    producers = new ProducerTracker(settings, /* expectsUnknownProducers= */ false, progress.producers(), nowMs);
     oldShardClocks = new OldShardClocks(settings, progress.oldShardClocks());
     clock = progress.clock();
     activityMs = progress.activityMs();
     clocksBySource = progress.clocksBySource();
     merged = progress.merged();
     skippedSinceMs = progress.skippedSinceMs();
+    resumedMs = progress.resumedMs();
     hasStarted = progress.hasStarted();
   }
 
@@ -51,12 +53,17 @@ public final class PartitionWatermark {
         clocksBySource,
         merged,
         skippedSinceMs,
+        resumedMs,
         hasStarted);
   }
 
   /** Returns 0 for a partition with only connectors, which no other partition can block. */
   public long getSkippedSinceMs() {
     return hasProducers() ? skippedSinceMs : 0;
+  }
+
+  public long getResumedMs() {
+    return resumedMs;
   }
 
   public boolean hasStarted() {
@@ -93,7 +100,11 @@ public final class PartitionWatermark {
     }
     SourceClocks sources = SourceClocks.applyUpdate(clocksBySource, update, settings, maxLagMs);
     clocksBySource = sources.clocksById();
+    boolean wasIdle = merged.current().isIdle();
     merged = mergeWatermarks(producerWatermark, sources.watermarks(), nowMs);
+    if (wasIdle && !merged.current().isIdle()) {
+      resumedMs = nowMs;
+    }
     return merged.current();
   }
 

@@ -82,6 +82,7 @@ public final class ProducerTracker {
   }
 
   private final EventTimeSettings settings;
+  private final boolean expectsUnknownProducers;
   private final NavigableMap<Long, ProducerClock> clocksById;
 
   /** The waits that belong to no producer. */
@@ -94,7 +95,9 @@ public final class ProducerTracker {
   private long nowMs;
   private boolean isStarting;
 
-  public ProducerTracker(EventTimeSettings settings, State state, long nowMs) {
+  /** {@code expectsUnknownProducers} makes it always wait as long for those as for active ones. */
+  ProducerTracker(EventTimeSettings settings, boolean expectsUnknownProducers, State state, long nowMs) {
+    this.expectsUnknownProducers = expectsUnknownProducers;
     this.settings = settings;
     this.nowMs = nowMs;
     clocksById = new TreeMap<>(state.clocksById);
@@ -236,7 +239,7 @@ public final class ProducerTracker {
             availableMs < Math.min(clock.getActiveEndMs(), clock.lastBatchMs() + maxSilenceMs)
                 ? clock.startRecovery(hold.sendTimeMs(), endMs, availableMs)
                 : clock);
-    addHold(hold, availableMs < overflowEndMs ? backoffMs : Math.min(backoffMs, MAX_BACKOFF_MS));
+    addHold(hold, mayHaveUnknownProducer() ? backoffMs : Math.min(backoffMs, MAX_BACKOFF_MS));
   }
 
   /** All waits start again, since their producers may have reached only the previous owner. */
@@ -251,13 +254,17 @@ public final class ProducerTracker {
                 ? clock.startRecovery(
                     stallHold.sendTimeMs(), availableMs + RECONNECT_TIMEOUT_MS, availableMs)
                 : clock);
-    addHold(hold, availableMs < overflowEndMs ? RECONNECT_TIMEOUT_MS : MAX_BACKOFF_MS);
+    addHold(hold, mayHaveUnknownProducer() ? RECONNECT_TIMEOUT_MS : MAX_BACKOFF_MS);
     if (listRecoveries().isEmpty()) {
       // No producer's return will show that the clients have given up on the previous owner.
       addHold(
           new Hold(Hold.NO_LIMIT, hold.sendTimeMs()),
           Math.clamp(settings.idleTimeout().toMillis(), MAX_BACKOFF_MS, MAX_REQUEST_TIMEOUT_MS));
     }
+  }
+
+  private boolean mayHaveUnknownProducer() {
+    return expectsUnknownProducers || getAvailableMs() < overflowEndMs;
   }
 
   /** A client learns of a reset with its next retransmission, and then needs one backoff. */

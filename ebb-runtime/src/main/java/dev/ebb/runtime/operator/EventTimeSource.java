@@ -101,6 +101,11 @@ final class EventTimeSource implements PartitionSource {
   }
 
   @Override
+  public long getResumedMs() {
+    return partition.getResumedMs();
+  }
+
+  @Override
   public boolean hasStarted() {
     return partition.hasStarted();
   }

@@ -166,6 +166,10 @@ final class WatermarkMerger implements WatermarkSource {
       List<WatermarkRange> ranges = offeredByLink.getOrDefault(link.index, earlier);
       rangesByLink.put(link.index, ranges);
       WatermarkRange all = WatermarkRange.mergeAll(ranges);
+      // A task that was down gets only the latest summary.
+      if (all.hasIdlePeriodSince(WatermarkRange.mergeAll(earlier)) && !merged.isHolding()) {
+        merged = merged.startHold(limits, chain.timeMs);
+      }
       if (!all.hasStarted()) {
         inputs.add(all.selectEarliest().markAwaited());
       } else if (link.hasSiblings) {
@@ -200,6 +204,11 @@ final class WatermarkMerger implements WatermarkSource {
   @Override
   public long getSkippedSinceMs() {
     return allInputs.skippedSinceMs();
+  }
+
+  @Override
+  public long getResumedMs() {
+    return allInputs.resumedMs();
   }
 
   @Override

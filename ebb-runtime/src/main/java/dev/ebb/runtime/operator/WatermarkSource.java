@@ -21,6 +21,11 @@ interface WatermarkSource {
     return 0;
   }
 
+  /** See {@link WatermarkRange#resumedMs}. */
+  default long getResumedMs() {
+    return 0;
+  }
+
   /** See {@link WatermarkRange#hasStarted}. */
   default boolean hasStarted() {
     return true;

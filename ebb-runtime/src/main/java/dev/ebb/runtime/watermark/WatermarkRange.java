@@ -10,6 +10,8 @@ import java.util.TreeMap;
  * @param skippedSinceMs when the last sender turned idle or skewed, or 0. Its producers may have
  *     been waiting for another partition, so a stage skips it only once all its inputs confirm this
  *     time.
+ * @param resumedMs when the sender that has been active for longest left its last idle period: 0 if
+ *     it had none, and the largest long if all are idle
  * @param hasStarted whether a sender has had a record or a connector, or was declared idle
  */
 public record WatermarkRange(
@@ -19,6 +21,7 @@ public record WatermarkRange(
     boolean isSkewed,
     long confirmedTimeMs,
     long skippedSinceMs,
+    long resumedMs,
     boolean hasStarted) {
   /** The identity of {@link #mergeRange}. */
   static final WatermarkRange EMPTY =
@@ -29,6 +32,7 @@ public record WatermarkRange(
           /* isSkewed= */ true,
           Long.MAX_VALUE,
           0,
+          Long.MAX_VALUE,
           /* hasStarted= */ false);
 
   /** Whether a skewed sender is skipped depends on its time, so only close ones share a range. */
@@ -38,10 +42,10 @@ public record WatermarkRange(
   private static final long ACTIVE_GROUP = -1;
 
   public static WatermarkRange of(Watermark watermark) {
-    return of(watermark, /* skippedSinceMs= */ 0, /* hasStarted= */ true);
+    return of(watermark, /* skippedSinceMs= */ 0, /* resumedMs= */ 0, /* hasStarted= */ true);
   }
 
-  public static WatermarkRange of(Watermark watermark, long skippedSinceMs, boolean hasStarted) {
+  public static WatermarkRange of(Watermark watermark, long skippedSinceMs, long resumedMs, boolean hasStarted) {
     return new WatermarkRange(
         watermark.timeMs(),
         watermark.timeMs(),
@@ -49,6 +53,7 @@ public record WatermarkRange(
         watermark.isSkewed(),
         watermark.confirmedTimeMs(),
         skippedSinceMs,
+        watermark.isIdle() ? Long.MAX_VALUE : resumedMs,
         hasStarted);
   }
 
@@ -78,12 +83,20 @@ public record WatermarkRange(
         isSkewed && other.isSkewed,
         Math.min(confirmedTimeMs, other.confirmedTimeMs),
         Math.max(skippedSinceMs, other.skippedSinceMs),
+ Math.min(resumedMs, other.resumedMs),
         hasStarted || other.hasStarted);
+  }
+
+  /** Returns whether the senders were all idle, and one has resumed, since active {@code earlier}. */
+  public boolean hasIdlePeriodSince(WatermarkRange earlier) {
+    return !isIdle
+        && resumedMs > earlier.resumedMs
+        && resumedMs >= Math.max(skippedSinceMs, earlier.confirmedTimeMs);
   }
 
   public WatermarkRange selectEarliest() {
     return new WatermarkRange(
-        earliestMs, earliestMs, isIdle, isSkewed, confirmedTimeMs, skippedSinceMs, hasStarted);
+        earliestMs, earliestMs, isIdle, isSkewed, confirmedTimeMs, skippedSinceMs, resumedMs, hasStarted);
   }
 
   public WatermarkRange markAwaited() {
@@ -94,7 +107,7 @@ public record WatermarkRange(
         /* isSkewed= */ false,
         confirmedTimeMs,
         skippedSinceMs,
-        hasStarted);
+ resumedMs, hasStarted);
   }
 
   WatermarkRange removeConfirmation() {
@@ -105,7 +118,7 @@ public record WatermarkRange(
         isSkewed,
         /* confirmedTimeMs= */ 0,
         skippedSinceMs,
-        hasStarted);
+ resumedMs, hasStarted);
   }
 
   private long getGroup() {

@@ -72,7 +72,8 @@ class SendTimeTrackerTest {
     sendBatch(PRODUCER_ID, nowMs - 30_000, 30_000);
     sendBatch(PRODUCER_ID, nowMs, 30_000);
 
-    sendContinuouslyStampedBatches(13_000);
+    // Only the wait for unknown producers is left.
+    sendContinuouslyStampedBatches(73_000);
     assertThat(getSendTimeMs()).isEqualTo(nowMs);
   }
 
@@ -150,6 +151,19 @@ class SendTimeTrackerTest {
     assertThat(getSendTimeMs()).isEqualTo(lastBatchMs);
     applyStall(DISCONNECTION, 3000);
     assertThat(getSendTimeMs()).isEqualTo(lastBatchMs);
+  }
+
+  @Test
+  void waitsOneRequestTimeoutForUnknownProducer() {
+    sendContinuouslyStampedBatches(5000);
+    long startMs = nowMs;
+    applyStall(DISCONNECTION, 3000);
+    sendBatch(PRODUCER_ID, nowMs, 3000);
+
+    sendContinuouslyStampedBatches(71_000);
+    assertThat(getSendTimeMs()).isEqualTo(startMs);
+    sendContinuouslyStampedBatches(2000);
+    assertThat(getSendTimeMs()).isEqualTo(nowMs);
   }
 
   @Test

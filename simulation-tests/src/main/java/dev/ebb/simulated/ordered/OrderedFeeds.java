@@ -141,8 +141,7 @@ final class OrderedFeeds {
     }
 
     private BufferingProducer createFeedProducer() {
-      int clientCount = index < LONG_LIVED_COUNT ? REQUEST_TIMEOUTS_MS.length : 2;
-      return createProducer(OrderedWorkload.getTopic(index), random.nextInt(clientCount));
+      return createProducer(OrderedWorkload.getTopic(index), random.nextInt(REQUEST_TIMEOUTS_MS.length));
     }
   }
 }
