@@ -92,9 +92,13 @@ class WatermarkOrderTest {
         new ManualCluster(
             SHARD_COUNT,
             pipeline ->
-                countWindows(trackTimes(pipeline, "in")
-// A record for the paused reader would hold the summary of the idle period for it.
-.filter("select", timeMs -> timeMs < 900).startNewChain().keyBy(_ -> 0L, KeyType.LONG)));
+                countWindows(
+                    trackTimes(pipeline, "in")
+                        // A record for the paused reader would hold the summary of the idle period
+                        // for it.
+                        .filter("select", timeMs -> timeMs < 900)
+                        .startNewChain()
+                        .keyBy(_ -> 0L, KeyType.LONG)));
     cluster.sendTexts(SOURCE, List.of("10"));
     cluster.runUntilIdle();
 

@@ -27,6 +27,9 @@ final class LineChunker {
   private long lineNumber = 1;
   private boolean isAtEnd;
 
+  /** The duration of a chunk below the target does not show that a larger one would be in time. */
+  private boolean wasFull;
+
   LineChunker(InputStream input) {
     this.input = input;
   }
@@ -34,7 +37,9 @@ final class LineChunker {
   /** Sizes the next chunk by the time that the last took, so that a slow link or stage copes. */
   void adaptSize(Duration lastDuration) {
     double factor =
-        Math.min(2, (double) TARGET_DURATION.toNanos() / Math.max(1, lastDuration.toNanos()));
+        Math.min(
+            wasFull ? 2 : 1,
+            (double) TARGET_DURATION.toNanos() / Math.max(1, lastDuration.toNanos()));
     targetBytes = Math.clamp((long) (factor * targetBytes), MIN_TARGET_BYTES, buffer.length);
   }
 
@@ -54,6 +59,7 @@ final class LineChunker {
       boolean isFull =
           length == buffer.length || lineCount == maxLineCount || chunkLength >= targetBytes;
       if (isFull || isAtEnd || (lineCount > 0 && input.available() == 0)) {
+        wasFull = isFull;
         return length == 0 ? null : takeChunk(lineCount == 0 ? length : chunkLength, lineCount);
       }
       int readCount = input.read(buffer, length, buffer.length - length);

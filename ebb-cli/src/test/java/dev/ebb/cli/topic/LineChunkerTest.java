@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.ebb.gateway.rpc.JsonLines;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.PipedInputStream;
+import java.io.PipedOutputStream;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -24,6 +26,21 @@ class LineChunkerTest {
       chunker.adaptSize(Duration.ZERO);
     }
     assertThat(joined.toString().equals(text)).isTrue();
+  }
+
+  @Test
+  void keepsSizeAfterQuickChunksThatAreNotFull() throws IOException {
+    byte[] line = ("1".repeat(1023) + "\n").getBytes(StandardCharsets.UTF_8);
+    var writer = new PipedOutputStream();
+    var chunker = new LineChunker(new PipedInputStream(writer, 1 << 20));
+    writer.write(line);
+    chunker.readChunk();
+    chunker.adaptSize(Duration.ofMillis(10));
+
+    for (int count = 0; count < 256; count++) {
+      writer.write(line);
+    }
+    assertThat(chunker.readChunk().text()).hasSize(64 << 10);
   }
 
   @Test

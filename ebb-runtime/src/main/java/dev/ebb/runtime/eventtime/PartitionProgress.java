@@ -35,7 +35,8 @@ public record PartitionProgress(
           /* oldShardClocks= */ Map.of(),
           /* clocksBySource= */ Map.of(),
           MergedWatermark.INITIAL,
-          /* skippedSinceMs= */ 0, /* resumedMs= */ 0,
+          /* skippedSinceMs= */ 0,
+          /* resumedMs= */ 0,
           /* hasStarted= */ false);
 
   /**
@@ -81,7 +82,8 @@ public record PartitionProgress(
         oldShardClocks,
         clocksBySource,
         MergedWatermark.INITIAL,
-        /* skippedSinceMs= */ 0, /* resumedMs= */ 0,
+        /* skippedSinceMs= */ 0,
+        /* resumedMs= */ 0,
         all.stream().anyMatch(PartitionProgress::hasStarted));
   }
 

@@ -32,7 +32,9 @@ public final class PartitionWatermark {
     this.settings = settings;
     idleTimeoutMs = settings.idleTimeout().toMillis();
     maxLagMs = settings.getMaxLag().toMillis();
-    producers = new ProducerTracker(settings, /* expectsUnknownProducers= */ false, progress.producers(), nowMs);
+    producers =
+        new ProducerTracker(
+            settings, /* expectsUnknownProducers= */ false, progress.producers(), nowMs);
     oldShardClocks = new OldShardClocks(settings, progress.oldShardClocks());
     clock = progress.clock();
     activityMs = progress.activityMs();

@@ -96,7 +96,8 @@ public final class ProducerTracker {
   private boolean isStarting;
 
   /** {@code expectsUnknownProducers} makes it always wait as long for those as for active ones. */
-  ProducerTracker(EventTimeSettings settings, boolean expectsUnknownProducers, State state, long nowMs) {
+  ProducerTracker(
+      EventTimeSettings settings, boolean expectsUnknownProducers, State state, long nowMs) {
     this.expectsUnknownProducers = expectsUnknownProducers;
     this.settings = settings;
     this.nowMs = nowMs;

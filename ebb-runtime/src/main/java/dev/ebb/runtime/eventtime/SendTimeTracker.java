@@ -57,7 +57,8 @@ public final class SendTimeTracker {
   public SendTimeTracker(State state, long nowMs) {
     this.nowMs = nowMs;
     // Unlike a window, a join delays no output by waiting, and could not report a late record.
-    producers = new ProducerTracker(SETTINGS, /* expectsUnknownProducers= */ true, state.producers, nowMs);
+    producers =
+        new ProducerTracker(SETTINGS, /* expectsUnknownProducers= */ true, state.producers, nowMs);
     clocksById = new TreeMap<>(state.clocksById);
     lastBatchMs = state.lastBatchMs;
     silenceEndMs = state.silenceEndMs;

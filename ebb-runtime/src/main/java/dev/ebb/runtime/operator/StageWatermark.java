@@ -89,7 +89,8 @@ sealed class StageWatermark permits ReplayedStageWatermark {
         WatermarkRange.of(
             limitToOutputs(source.createReport(current))
                 .limitConfirmedTime(hasPostponedOutputs ? 0 : chain.timeMs),
-            source.getSkippedSinceMs(), source.getResumedMs(),
+            source.getSkippedSinceMs(),
+            source.getResumedMs(),
             source.hasStarted());
     for (int index = 0; index < linkIndexes.length; index++) {
       Edge edge = outgoingEdges.get(index);

@@ -45,7 +45,8 @@ public record WatermarkRange(
     return of(watermark, /* skippedSinceMs= */ 0, /* resumedMs= */ 0, /* hasStarted= */ true);
   }
 
-  public static WatermarkRange of(Watermark watermark, long skippedSinceMs, long resumedMs, boolean hasStarted) {
+  public static WatermarkRange of(
+      Watermark watermark, long skippedSinceMs, long resumedMs, boolean hasStarted) {
     return new WatermarkRange(
         watermark.timeMs(),
         watermark.timeMs(),
@@ -83,11 +84,13 @@ public record WatermarkRange(
         isSkewed && other.isSkewed,
         Math.min(confirmedTimeMs, other.confirmedTimeMs),
         Math.max(skippedSinceMs, other.skippedSinceMs),
- Math.min(resumedMs, other.resumedMs),
+        Math.min(resumedMs, other.resumedMs),
         hasStarted || other.hasStarted);
   }
 
-  /** Returns whether the senders were all idle, and one has resumed, since active {@code earlier}. */
+  /**
+   * Returns whether the senders were all idle, and one has resumed, since active {@code earlier}.
+   */
   public boolean hasIdlePeriodSince(WatermarkRange earlier) {
     return !isIdle
         && resumedMs > earlier.resumedMs
@@ -96,7 +99,14 @@ public record WatermarkRange(
 
   public WatermarkRange selectEarliest() {
     return new WatermarkRange(
-        earliestMs, earliestMs, isIdle, isSkewed, confirmedTimeMs, skippedSinceMs, resumedMs, hasStarted);
+        earliestMs,
+        earliestMs,
+        isIdle,
+        isSkewed,
+        confirmedTimeMs,
+        skippedSinceMs,
+        resumedMs,
+        hasStarted);
   }
 
   public WatermarkRange markAwaited() {
@@ -107,7 +117,8 @@ public record WatermarkRange(
         /* isSkewed= */ false,
         confirmedTimeMs,
         skippedSinceMs,
- resumedMs, hasStarted);
+        resumedMs,
+        hasStarted);
   }
 
   WatermarkRange removeConfirmation() {
@@ -118,7 +129,8 @@ public record WatermarkRange(
         isSkewed,
         /* confirmedTimeMs= */ 0,
         skippedSinceMs,
- resumedMs, hasStarted);
+        resumedMs,
+        hasStarted);
   }
 
   private long getGroup() {

@@ -49,7 +49,8 @@ class MergedWatermarkTest {
     var idle =
         WatermarkRange.of(
             new Watermark(100, /* isIdle= */ true, /* isSkewed= */ false, 2000),
-            /* skippedSinceMs= */ 1500, /* resumedMs= */ 0,
+            /* skippedSinceMs= */ 1500,
+            /* resumedMs= */ 0,
             /* hasStarted= */ true);
 
     assertThat(mergeAt(2000, createActive(500, 1499), idle)).isEqualTo(100);

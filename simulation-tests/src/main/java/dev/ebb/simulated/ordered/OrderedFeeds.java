@@ -141,7 +141,8 @@ final class OrderedFeeds {
     }
 
     private BufferingProducer createFeedProducer() {
-      return createProducer(OrderedWorkload.getTopic(index), random.nextInt(REQUEST_TIMEOUTS_MS.length));
+      return createProducer(
+          OrderedWorkload.getTopic(index), random.nextInt(REQUEST_TIMEOUTS_MS.length));
     }
   }
 }

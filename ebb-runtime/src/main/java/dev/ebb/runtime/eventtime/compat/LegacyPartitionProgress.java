@@ -90,7 +90,8 @@ public record LegacyPartitionProgress(
         oldShardClocks,
         clocksBySource,
         merged.upgrade(),
-        /* skippedSinceMs= */ merged.current().isIdle() ? idleTimer.lastStepTimeMs() : 0, /* resumedMs= */ 0,
+        /* skippedSinceMs= */ merged.current().isIdle() ? idleTimer.lastStepTimeMs() : 0,
+        /* resumedMs= */ 0,
         clock.clock().hasRecords() || !clocksBySource.isEmpty() || merged.current().isIdle());
   }
 
