@@ -141,6 +141,23 @@ final class StandbyTest {
   }
 
   @Test
+  void standbySpillKeepsTheRemovalOfAKeyThatOnlyItsNextBaseHas() throws IOException {
+    StandbyLink link = connect();
+    owner.putRange(0, 1, 8);
+    link.commitCheckpoint(
+        () -> {
+          owner.removeRange(0, 1);
+          owner.putRange(1, 1000, 2048);
+          link.sendDelta();
+          simulation.runFor(Duration.ofSeconds(1));
+        });
+
+    List<RunFile> runs = link.promote().checkpoint();
+
+    assertThat(cluster.addNode(CACHE_BYTES).open(TASK, runs).get(encodeKey(0))).isNull();
+  }
+
+  @Test
   void rebaseReleasesOnlyTheEntriesUpToItsCut() throws IOException {
     StandbyLink link = connect();
     owner.putRange(0, 1000, 2048);
