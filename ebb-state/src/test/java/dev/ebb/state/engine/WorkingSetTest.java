@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.cluster.io.ObjectRange;
 import dev.ebb.cluster.io.ObjectStore;
+import dev.ebb.state.ChangeFeed;
+import dev.ebb.state.StandbyStore;
 import dev.ebb.state.StateExport;
 import dev.ebb.state.StoredState;
 import java.io.IOException;
@@ -230,6 +232,32 @@ final class WorkingSetTest {
     StoreClient promoted = link.promote();
     promoted.assertRange(0, 2 * HOT_KEY_COUNT, VALUE_BYTES);
     assertThat(promoted.retryCount).isZero();
+  }
+
+  @Test
+  void standbyDiscardsReadsOfAnEarlierBase() throws IOException {
+    ChangeFeed feed = owner.store.openChangeFeed().orElseThrow();
+    owner.removeRange(0, KEY_COUNT);
+    owner.checkpoint();
+    cluster.simulation.runFor(Duration.ofSeconds(5));
+    StoredState emptyState = commitCheckpoint(owner);
+    assertThat(emptyState.runs()).isEmpty();
+    long cut = feed.cutAtCheckpoint();
+    StateEngine engine = cluster.addNode(64 << 10).engine;
+    StandbyStore standby = cluster.simulation.await(engine.openStandby(TASK, feed.getBase(), null));
+    standby.setRequired(true);
+
+    // The reads are in flight, and most of the tombstones will be evicted before they end.
+    while (feed.getLastReadCut() < cut) {
+      standby.addChunk(feed.readChunk(1 << 20));
+    }
+    standby.rebase(cut, emptyState);
+    cluster.simulation.runFor(Duration.ofSeconds(1));
+
+    var reader = new StoreClient(cluster.simulation, engine, standby.getStore());
+    for (int id = 0; id < HOT_KEY_COUNT; id++) {
+      assertThat(reader.getNow(encodeKey(id))).isNull();
+    }
   }
 
   private TestCluster.Node addNodeWithoutDownloads() {
