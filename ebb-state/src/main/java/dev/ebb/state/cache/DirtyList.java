@@ -14,6 +14,7 @@ final class DirtyList {
 
   private final SharedCache shared;
   private final LongArrayList entries = new LongArrayList();
+  private final EntryLoader loader = new EntryLoader();
   private long byteCount;
   private int exportedCount;
   private int passIndex;
@@ -110,7 +111,11 @@ final class DirtyList {
     return entries.size();
   }
 
+  /** Returns an entry to a caller that goes through the list in order. */
   long getEntry(int index) {
+    if (index % EntryLoader.BATCH_SIZE == 0) {
+      loader.loadBatch(entries.elements(), index, entries.size());
+    }
     return entries.getLong(index);
   }
 

@@ -6,6 +6,7 @@ import dev.ebb.state.format.EntrySource;
 import dev.ebb.state.format.KeyOrder;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -52,10 +53,10 @@ public final class Snapshot {
   private final class SortedSource implements EntrySource {
     private final Encoder scratch = new Encoder();
     private final EntryCursor cursor = new EntryCursor();
+    private final EntryLoader loader = new EntryLoader();
     private long[] hashes = {};
 
-    /** Each is a page's index and an offset. Addresses would order equal hashes at random. */
-    private long[] locations = {};
+    private long[] entries = {};
 
     private int index = -1;
 
@@ -72,10 +73,11 @@ public final class Snapshot {
       if (index == entryCount) {
         return false;
       }
+      if (index % EntryLoader.BATCH_SIZE == 0) {
+        loader.loadBatch(entries, index, entryCount);
+      }
       scratch.clear();
-      long location = locations[index];
-      Page page = pages.get((int) (location >>> Integer.SIZE));
-      CacheEntry.encode(page.address + (int) location, scratch);
+      CacheEntry.encode(entries[index], scratch);
       cursor.reset(scratch.getArray(), 0, scratch.getSize());
       return cursor.advance();
     }
@@ -92,7 +94,8 @@ public final class Snapshot {
 
     private void sortEntries() {
       hashes = new long[entryCount];
-      locations = new long[entryCount];
+      // Each is a page's index and an offset. Addresses would order equal hashes at random.
+      long[] locations = new long[entryCount];
       int position = 0;
       for (int pageIndex = 0; pageIndex < pages.size(); pageIndex++) {
         Page page = pages.get(pageIndex);
@@ -103,6 +106,12 @@ public final class Snapshot {
         }
       }
       LongArrays.radixSort(hashes, locations);
+      Arrays.setAll(locations, rank -> getAddress(locations[rank]));
+      entries = locations;
+    }
+
+    private long getAddress(long location) {
+      return pages.get((int) (location >>> Integer.SIZE)).address + (int) location;
     }
   }
 }

@@ -1,0 +1,22 @@
+package dev.ebb.state.cache;
+
+/** Loads the entries that a scan will reach next into the CPU's cache, so their misses overlap. */
+final class EntryLoader {
+  static final int BATCH_SIZE = 64;
+
+  /** Keeps the compiler from removing the loads. */
+  @SuppressWarnings("UnusedVariable")
+  private long checksum;
+
+  /**
+   * Loads the first two lines of a batch of {@code entries}, which ends at or before {@code end}.
+   */
+  void loadBatch(long[] entries, int start, int end) {
+    long sum = 0;
+    for (int index = start; index < Math.min(start + BATCH_SIZE, end); index++) {
+      long entry = entries[index];
+      sum += NativeMemory.getInt(entry) + NativeMemory.getInt(entry + Prefetcher.OVERREAD_BYTES);
+    }
+    checksum += sum;
+  }
+}
