@@ -22,9 +22,9 @@ public interface ChangeFeed extends AutoCloseable {
   long cutAtCheckpoint();
 
   /**
-   * Returns the next chunk, whose entries exceed {@code maxBytes} by at most one. It is empty if
-   * nothing is left, or while the next entries are being spilled. Between deltas, a feed that began
-   * with a seed also returns the cache's hot entries, once.
+   * Returns the next chunk, which exceeds {@code maxBytes} by about one entry at most. It is empty
+   * if nothing is left, or while the next entries are being spilled. Between deltas, a feed that
+   * began with a seed also returns the cache's hot entries, once.
    *
    * @throws IOException if a spilled run is unreadable, after which the caller must close the feed
    */

@@ -5,9 +5,9 @@ import dev.ebb.api.codec.Encoder;
 import dev.ebb.state.StateUnavailableException;
 import dev.ebb.state.format.EntryCursor;
 import dev.ebb.state.standby.ChunkKind;
-import dev.ebb.state.standby.HeapBudget;
 import dev.ebb.state.storage.Background;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -36,29 +36,29 @@ sealed interface FeedSegment {
     public void release() {}
   }
 
-  /** Entries on the heap, whose size is reserved in the budget. */
+  /** Entries on the heap. */
   final class Copied implements FeedSegment {
     private final EntryCursor cursor = new EntryCursor();
-    private final HeapBudget.Account budget;
-    private final int byteCount;
-    private int remainingBytes;
+    private final ArrayDeque<Encoder> pieces;
+    private final Runnable onRelease;
+    private long remainingBytes;
 
-    Copied(Encoder entries, HeapBudget.Account budget) {
-      this.budget = budget;
-      byteCount = entries.getSize();
-      remainingBytes = byteCount;
-      cursor.reset(entries.getArray(), 0, byteCount);
+    Copied(List<Encoder> pieces, Runnable onRelease) {
+      this.pieces = new ArrayDeque<>(pieces);
+      this.onRelease = onRelease;
+      remainingBytes = pieces.stream().mapToLong(Encoder::getSize).sum();
     }
 
     @Override
     public boolean appendEntries(Encoder chunk, int maxBytes) {
-      if (remainingBytes <= maxBytes - chunk.getSize()) {
-        chunk.writeRaw(cursor.getArray(), byteCount - remainingBytes, remainingBytes);
-        remainingBytes = 0;
-      }
-      while (remainingBytes > 0 && chunk.getSize() < maxBytes && cursor.advance()) {
-        cursor.copyEntry(chunk);
-        remainingBytes -= cursor.getEntryBytes();
+      while (remainingBytes > 0 && chunk.getSize() < maxBytes) {
+        if (cursor.advance()) {
+          cursor.copyEntry(chunk);
+          remainingBytes -= cursor.getEntryBytes();
+        } else {
+          Encoder piece = pieces.remove();
+          cursor.reset(piece.getArray(), 0, piece.getSize());
+        }
       }
       return remainingBytes == 0;
     }
@@ -70,7 +70,7 @@ sealed interface FeedSegment {
 
     @Override
     public void release() {
-      budget.release(byteCount);
+      onRelease.run();
     }
   }
 

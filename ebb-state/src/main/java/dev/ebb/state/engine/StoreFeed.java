@@ -140,11 +140,10 @@ final class StoreFeed implements ChangeFeed {
     if (!budget.tryReserve(reservedBytes)) {
       return false;
     }
-    for (Encoder piece : changes.takeEntries()) {
-      segments.add(new FeedSegment.Copied(piece, budget));
-      reservedBytes -= piece.getSize();
+    if (reservedBytes > 0) {
+      segments.add(
+          new FeedSegment.Copied(changes.takeEntries(), () -> budget.release(reservedBytes)));
     }
-    budget.release(reservedBytes);
     return true;
   }
 
@@ -156,17 +155,22 @@ final class StoreFeed implements ChangeFeed {
     return segments.stream().mapToLong(FeedSegment::getRemainingBytes).sum();
   }
 
+  /** A chunk has the entries of one segment, whose keys are distinct and so need no order. */
   private Bytes readChanges(int maxBytes) throws IOException {
-    var chunk = new Encoder((int) Math.min(sumQueuedBytes(), maxBytes) + maxBytes / 64 + 1);
-    while (!segments.isEmpty() && segments.element().appendEntries(chunk, maxBytes)) {
+    FeedSegment first = segments.element();
+    var chunk =
+        new Encoder((int) Math.min(first.getRemainingBytes(), maxBytes) + maxBytes / 64 + 1);
+    while (!segments.isEmpty()
+        && (chunk.getSize() == 0 || segments.element() instanceof FeedSegment.Cut)
+        && segments.element().appendEntries(chunk, maxBytes)) {
       FeedSegment segment = segments.remove();
       segment.release();
       if (segment instanceof FeedSegment.Cut(ChunkKind kind)) {
         lastReadCut++;
-        return kind.finishChunk(chunk);
+        return kind.encodeChunk(chunk);
       }
     }
-    return chunk.getSize() == 0 ? Bytes.EMPTY : ChunkKind.CHANGES.finishChunk(chunk);
+    return chunk.getSize() == 0 ? Bytes.EMPTY : ChunkKind.CHANGES.encodeChunk(chunk);
   }
 
   /** With nothing queued, each clean entry has the value that the chunks so far give its key. */
@@ -179,7 +183,7 @@ final class StoreFeed implements ChangeFeed {
     if (hotEntries.getRemainingCleanBytes() == 0) {
       stopHotEntries();
     }
-    return ChunkKind.HOT_ENTRIES.finishChunk(chunk);
+    return ChunkKind.HOT_ENTRIES.encodeChunk(chunk);
   }
 
   private void stopHotEntries() {

@@ -5,7 +5,7 @@ import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.DecodingException;
 import dev.ebb.api.codec.Encoder;
 
-/** What the entries of a chunk are. A chunk is entries in a run's encoding, then this ordinal. */
+/** What the entries of a chunk are. A chunk is this ordinal, then {@link EntryColumns}. */
 public enum ChunkKind {
   /** Changes of a delta that continues in a later chunk. */
   CHANGES,
@@ -19,24 +19,25 @@ public enum ChunkKind {
   private static final ChunkKind[] KINDS = values();
 
   public static ChunkKind readKind(Bytes chunk) {
-    var decoder = new Decoder(chunk);
-    decoder.readRaw(Math.max(chunk.length() - 1, 0));
-    int ordinal = decoder.readByte();
+    int ordinal = new Decoder(chunk).readByte();
     if (ordinal < 0 || ordinal >= KINDS.length) {
       throw new DecodingException("a state chunk has the unknown kind " + ordinal);
     }
     return KINDS[ordinal];
   }
 
-  public static Bytes getEntries(Bytes chunk) {
-    return new Bytes(chunk.array(), chunk.offset(), chunk.length() - 1);
+  public static Bytes decodeEntries(Bytes chunk) {
+    return EntryColumns.unpackEntries(
+        new Bytes(chunk.array(), chunk.offset() + 1, chunk.length() - 1));
   }
 
-  /** Returns a chunk of this kind, which shares the array of {@code entries}. */
+  /** Returns a chunk of this kind, in which the order of {@code entries} is lost. */
   @SuppressWarnings("EnumOrdinal")
-  public Bytes finishChunk(Encoder entries) {
-    entries.writeByte(ordinal());
-    return entries.asBytes();
+  public Bytes encodeChunk(Encoder entries) {
+    var chunk = new Encoder(entries.getSize() + entries.getSize() / 64 + 16);
+    chunk.writeByte(ordinal());
+    EntryColumns.packEntries(entries.asBytes(), chunk);
+    return chunk.asBytes();
   }
 
   public boolean isCut() {

@@ -88,11 +88,11 @@ public final class DeltaStager {
   private void applyChunk(Bytes chunk) {
     ChunkKind kind = ChunkKind.readKind(chunk);
     if (kind == ChunkKind.HOT_ENTRIES) {
-      target.cacheHotEntries(ChunkKind.getEntries(chunk));
+      target.cacheHotEntries(ChunkKind.decodeEntries(chunk));
       return;
     }
     isWithinDelta = true;
-    target.applyChanges(ChunkKind.getEntries(chunk));
+    target.applyChanges(ChunkKind.decodeEntries(chunk));
     if (kind.isCut()) {
       isWithinDelta = false;
       appliedCut++;

@@ -91,7 +91,7 @@ final class StandbyBenchmark {
     }
     double checkpointedRows = (double) ROUND_COUNT * TASK_COUNT * ROW_COUNT;
     double writes = (double) ROUND_COUNT * CUTS_PER_CHECKPOINT * TASK_COUNT * WRITES_PER_CUT;
-    double sentRows = Math.max(1, deltaBytes / (ROW_BYTES + 7.0));
+    double sentRows = Math.max(1, deltaBytes / (ROW_BYTES + 5.0));
     System.out.printf(
         "write %.1f ns; per sent row: cut %.1f ns, apply %.1f ns; checkpoints and merges %.1f ns a"
             + " row%n",

@@ -68,8 +68,8 @@ final class StandbyTest {
       owner.putRange(0, 100, 39);
     }
 
-    // Each has two lengths and a key, and the chunks have a kind.
-    assertThat(link.sendDelta()).isBetween(100 * 42L, 100 * 42L + 2);
+    // Each has a key of one byte, and each of two chunks a header of four.
+    assertThat(link.sendDelta()).isEqualTo(100 * 40 + 2 * 4);
     assertThat(link.sendDelta()).isOne();
   }
 
