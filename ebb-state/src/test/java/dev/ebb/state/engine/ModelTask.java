@@ -3,14 +3,18 @@ package dev.ebb.state.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.codec.Codecs;
+import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.simulation.Simulation;
+import dev.ebb.state.DeadlineReader;
 import dev.ebb.state.RunFile;
 import dev.ebb.state.StoredState;
 import dev.ebb.state.engine.TestCluster.Node;
 import dev.ebb.state.storage.Bundle;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -26,6 +30,11 @@ import java.util.random.RandomGenerator;
 /** A task's store, and maps with the content that it and its checkpoints must have. */
 final class ModelTask {
   private static final int KEY_COUNT = 1500;
+
+  /** The model's entry for the task's time, which so returns to that of a checkpoint or a cut. */
+  private static final int TIME_ID = -1;
+
+  private static final int MAX_TTL = 100;
 
   private final ModelCluster cluster;
   private final Simulation simulation;
@@ -51,6 +60,11 @@ final class ModelTask {
   }
 
   void runTransactions(int count, boolean obeysBackpressure) {
+    long time = getTime() + 1;
+    model.put(TIME_ID, Bytes.wrap(Codecs.LONG.toByteArray(time)));
+    client.store.setDeadlineReader(
+        (array, _, _, offset, length) -> getDeadline(new Bytes(array, offset, length)));
+    client.store.advanceExpiryTime(time);
     for (int index = 0; index < count; index++) {
       if (obeysBackpressure && index % 16 == 0) {
         client.awaitWritable();
@@ -76,10 +90,10 @@ final class ModelTask {
     for (int remaining = choices.nextInt(1, 8); remaining > 0; remaining--) {
       int keyId = choices.nextInt(choices.nextBoolean() ? 12 : KEY_COUNT);
       Encoder key = createKey(keyId);
-      Bytes expected = writes.getOrDefault(keyId, model.get(keyId));
+      Bytes expected = hideIfExpired(writes.getOrDefault(keyId, model.get(keyId)));
       client.store.preload(createKey(choices.nextInt(KEY_COUNT)));
       switch (choices.nextInt(8)) {
-        case 0, 1 -> assertThat(client.getNow(key)).isEqualTo(expected);
+        case 0, 1 -> assertThat(hideIfExpired(client.getNow(key))).isEqualTo(expected);
         case 2 -> assertRangedRead(key, choices.nextInt(80), choices.nextInt(48), expected);
         case 3 -> {
           client.store.remove(key);
@@ -88,6 +102,9 @@ final class ModelTask {
         default -> {
           int maxLength = choices.nextInt(100) == 0 ? 30_000 : choices.nextInt(8) == 0 ? 2500 : 60;
           Bytes value = StoreClient.createValue(choices.nextLong(), choices.nextInt(maxLength));
+          if (hasDeadline(value)) {
+            ByteBuffer.wrap(value.array()).putLong(getTime() + choices.nextInt(MAX_TTL));
+          }
           client.store.put(key, value.array(), 0, value.length());
           writes.put(keyId, value);
         }
@@ -98,6 +115,10 @@ final class ModelTask {
   private void assertRangedRead(Encoder key, int offset, int length, Bytes expected) {
     byte[] target = new byte[length];
     int valueLength = client.store.read(key, offset, target, length);
+    if (expected == null && valueLength >= 0) {
+      assertThat(getDeadline(client.getNow(key))).isLessThanOrEqualTo(getTime());
+      return;
+    }
     assertThat(valueLength).isEqualTo(expected == null ? -1 : expected.length());
     if (offset <= valueLength) {
       assertThat(target).isEqualTo(Arrays.copyOfRange(expected.array(), offset, offset + length));
@@ -110,7 +131,9 @@ final class ModelTask {
 
   void assertAllKeys() {
     for (int keyId = 0; keyId < KEY_COUNT; keyId++) {
-      assertThat(client.get(createKey(keyId))).as("key %d", keyId).isEqualTo(model.get(keyId));
+      assertThat(hideIfExpired(client.get(createKey(keyId))))
+          .as("key %d", keyId)
+          .isEqualTo(hideIfExpired(model.get(keyId)));
     }
   }
 
@@ -180,6 +203,22 @@ final class ModelTask {
       RunFile run = cluster.choose(committedState.runs());
       cluster.chooseNode().corruptFile(run, random.nextLong(run.sizeBytes()));
     }
+  }
+
+  private long getTime() {
+    return model.containsKey(TIME_ID) ? Codecs.LONG.decode(new Decoder(model.get(TIME_ID))) : 0;
+  }
+
+  private Bytes hideIfExpired(Bytes value) {
+    return value == null || getDeadline(value) <= getTime() ? null : value;
+  }
+
+  private static long getDeadline(Bytes value) {
+    return hasDeadline(value) ? value.toByteBuffer().getLong() : DeadlineReader.NEVER;
+  }
+
+  private static boolean hasDeadline(Bytes value) {
+    return value.length() >= Long.BYTES && value.length() % 3 == 0;
   }
 
   /** Returns keys from empty to 40 kB. */
