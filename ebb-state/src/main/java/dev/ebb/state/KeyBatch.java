@@ -3,32 +3,79 @@ package dev.ebb.state;
 import dev.ebb.api.codec.Encoder;
 
 /**
- * Keys that are looked up together, and then read and written by index. An access to a cached entry
- * costs no hashing and no search. It belongs to its {@link TaskStore}'s transaction.
+ * Accesses parts of the values of a {@link KeyList}'s keys, within the transaction of a {@link
+ * TaskStore}. One value is <em>open</em>, until the next access to the store. An absent value is
+ * empty.
+ *
+ * <p>A store with a cache looks up many keys together, and each only once. It also keeps
+ * <em>links</em> with a key: each predicts an entry that is read on behalf of that key, such as its
+ * last blob. They affect only speed.
  */
-public interface KeyBatch {
-  /** Adds a copy of the key unless it is present, and returns its index. */
-  int add(byte[] key, int offset, int length);
+public abstract class KeyBatch {
+  public static final int MAX_LINK_COUNT = 7;
+  public static final int NOT_CACHED = -1;
 
-  int size();
+  /** How many bytes after its range {@link #copyRange} may overwrite. */
+  public static final int COPY_SLACK_BYTES = 32;
+
+  protected final TaskStore store;
+  protected final KeyList keys = new KeyList();
+
+  protected KeyBatch(TaskStore store) {
+    this.store = store;
+  }
+
+  /** Returns the list to add keys to. {@link #findAddedKeys} must precede an access to them. */
+  public final KeyList getKeys() {
+    return keys;
+  }
 
   /** Looks up the keys added since the last call, and overlaps their waits for memory. */
-  void prefetch();
+  public void findAddedKeys() {}
 
-  /** Overlaps the waits for memory of the writes that follow. A hint only. */
-  default void prepareWrites() {}
+  /** Like {@link #openValue}, but returns {@link #NOT_CACHED} in place of a read. */
+  public int tryOpenCachedValue(int index) {
+    return NOT_CACHED;
+  }
 
-  /** Like {@link #appendValue}, but returns false if the key is not cached. */
-  boolean tryAppendValue(int index, Encoder target);
+  /**
+   * Opens the value of the key at {@code index}, and returns its length.
+   *
+   * @throws StateUnavailableException if a block must be fetched first
+   */
+  public abstract int openValue(int index);
 
-  /** Appends the stored value, if any. See {@link TaskStore#get}. */
-  void appendValue(int index, Encoder target);
+  /** Returns a byte of the open value. */
+  public abstract byte getByte(int offset);
 
-  /** See {@link TaskStore#put}. */
-  void put(int index, byte[] value, int offset, int length);
+  /** Copies a range of the open value to {@code target}. */
+  public abstract void copyRange(int offset, int length, byte[] target, int targetOffset);
 
-  /** See {@link TaskStore#remove}. */
-  void remove(int index);
+  /** Writes {@code content} over the open value from {@code offset} on, and closes the value. */
+  public abstract void overwriteRange(int offset, Encoder content);
 
-  void clear();
+  /** Sets the value of the key at {@code index}. An empty one removes the key. */
+  public void writeValue(int index, Encoder value) {
+    if (value.getSize() == 0) {
+      store.remove(keys.getKey(index));
+    } else {
+      store.put(keys.getKey(index), value.getArray(), 0, value.getSize());
+    }
+  }
+
+  /** Loads what the link number {@code link} of each key refers to into the CPU's cache. */
+  public void prefetchLinks(int link) {}
+
+  /**
+   * Announces a read of {@code target} at {@code valueOffset}, and makes it that link of the key at
+   * {@code index}. Returns false if the link has predicted another entry.
+   */
+  public boolean updateLink(int index, int link, Encoder target, int valueOffset) {
+    return false;
+  }
+
+  /** Removes all keys. */
+  public void clear() {
+    keys.clear();
+  }
 }

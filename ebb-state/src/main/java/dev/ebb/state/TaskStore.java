@@ -54,10 +54,6 @@ public interface TaskStore extends AutoCloseable {
 
   KeyBatch createKeyBatch();
 
-  default AccessHistory createAccessHistory() {
-    return AccessHistory.NONE;
-  }
-
   /** Starts to bring {@code key} into the cache, without waiting. A hint only. */
   void preload(Encoder key);
 

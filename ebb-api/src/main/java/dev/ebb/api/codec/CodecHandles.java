@@ -8,11 +8,15 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
 import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -23,12 +27,58 @@ import org.jspecify.annotations.Nullable;
  * @param writer has the type {@code (T, Encoder)void}
  * @param reader has the type {@code (Decoder)T}
  * @param rowFactory returns the handles of the {@link RowLayout} of a schema, if there are any
+ * @param dryWriter returns the writer of a {@link DryRun}
  */
 record CodecHandles(
     MethodHandle writer,
     MethodHandle reader,
     Supplier<Schema> schema,
-    Function<Schema, @Nullable CodecHandles> rowFactory) {
+    Function<Schema, @Nullable CodecHandles> rowFactory,
+    Supplier<MethodHandle> dryWriter) {
+  /** A codec that {@link #compile} has defined. */
+  interface Compiled {
+    @Nullable Codec<?> deriveRowCodec(Schema schema);
+
+    Codec<?> getDryCodec();
+  }
+
+  /** Every task asks for these, and the JVM would compile a class of each task's own again. */
+  private static final class Variants implements Compiled {
+    private final CodecHandles handles;
+    private final Class<?> type;
+    private final Map<Schema, Codec<?>> rowCodecsBySchema = new ConcurrentHashMap<>();
+    private final Lazy<Codec<?>> dryCodec;
+
+    Variants(CodecHandles handles, Class<?> type) {
+      this.handles = handles;
+      this.type = type;
+      dryCodec = new Lazy<>(() -> handles.withWriter(handles.dryWriter.get()).compile(type));
+    }
+
+    @Override
+    public @Nullable Codec<?> deriveRowCodec(Schema schema) {
+      return rowCodecsBySchema.computeIfAbsent(schema, this::compileRowCodec);
+    }
+
+    @Override
+    public Codec<?> getDryCodec() {
+      return dryCodec.get();
+    }
+
+    private @Nullable Codec<?> compileRowCodec(Schema schema) {
+      CodecHandles row = handles.rowFactory.apply(schema);
+      if (row == null) {
+        return null;
+      }
+      MethodHandle reservation =
+          MethodHandles.insertArguments(
+              findVirtual(Encoder.class, "reserve", void.class, int.class),
+              1,
+              RowLayout.computePrefixWidth(schema));
+      return row.withWriter(MethodHandles.foldArguments(row.writer, 1, reservation)).compile(type);
+    }
+  }
+
   private static final MethodHandle ENCODE =
       findVirtual(Codec.class, "encode", void.class, Object.class, Encoder.class);
   private static final MethodHandle DECODE =
@@ -43,8 +93,20 @@ record CodecHandles(
             schema -> {
               Codec<?> row = RowLayout.deriveCodec(codec, schema);
               return row == null ? null : ofCodec(row, type);
-            })
+            },
+            () -> ENCODE.bindTo(DryRun.deriveCodec(codec)))
         .convertTo(type);
+  }
+
+  /** Returns the writer with which a {@link DryRun} counts a primitive. */
+  static MethodHandle createSkipper(Class<?> primitive) {
+    return MethodHandles.dropArguments(
+        MethodHandles.insertArguments(
+            findStatic(DryRun.class, "skipBytes", void.class, int.class, Encoder.class),
+            0,
+            Long.BYTES),
+        0,
+        primitive);
   }
 
   /** Writes the result of each accessor, and passes what it reads to {@code constructor}. */
@@ -61,12 +123,6 @@ record CodecHandles(
       List<CodecHandles> components,
       List<Integer> order) {
     Class<?> type = constructor.type().returnType();
-    MethodHandle writer = MethodHandles.empty(methodType(void.class, type, Encoder.class));
-    for (int index : order.reversed()) {
-      MethodHandle componentWriter =
-          MethodHandles.filterArguments(components.get(index).writer, 0, accessors.get(index));
-      writer = MethodHandles.foldArguments(writer, componentWriter);
-    }
     // filterArguments applies its filters from left to right, which is the order of the encoding.
     MethodHandle[] readers =
         order.stream().map(index -> components.get(index).reader).toArray(MethodHandle[]::new);
@@ -82,7 +138,7 @@ record CodecHandles(
             methodType(type, Decoder.class),
             new int[readers.length]);
     return new CodecHandles(
-        writer,
+        joinWriters(type, accessors, order, index -> components.get(index).writer),
         reader,
         LegacyForm.cachePerForm(() -> createRecordSchema(type, components)),
         schema -> {
@@ -99,20 +155,32 @@ record CodecHandles(
             rowComponents.add(row);
           }
           return ofRecord(constructor, accessors, rowComponents, RowLayout.orderFields(schema));
-        });
+        },
+        () -> joinWriters(type, accessors, order, index -> components.get(index).dryWriter.get()));
+  }
+
+  private static MethodHandle joinWriters(
+      Class<?> type,
+      List<MethodHandle> accessors,
+      List<Integer> order,
+      IntFunction<MethodHandle> componentWriters) {
+    MethodHandle writer = MethodHandles.empty(methodType(void.class, type, Encoder.class));
+    for (int index : order.reversed()) {
+      writer =
+          MethodHandles.foldArguments(
+              writer,
+              MethodHandles.filterArguments(
+                  componentWriters.apply(index), 0, accessors.get(index)));
+    }
+    return writer;
   }
 
   /** Returns an instance of a new hidden class that has these handles as constants. */
   @SuppressWarnings("unchecked") // The caller passes the type that the handles encode.
   <T> Codec<T> compile(Class<T> type) {
     CodecHandles erased = convertTo(Object.class);
-    RowLayout.Compiled rowCodecs =
-        rowSchema -> {
-          CodecHandles row = rowFactory.apply(rowSchema);
-          return row == null ? null : row.compile(type);
-        };
     List<Object> classData =
-        List.of(type.getName(), erased.writer, erased.reader, schema, rowCodecs);
+        List.of(type.getName(), erased.writer, erased.reader, schema, new Variants(this, type));
     try {
       return (Codec<T>)
           MethodHandles.lookup()
@@ -134,12 +202,18 @@ record CodecHandles(
     return new Schema.RecordOf(type.getName(), List.copyOf(fields));
   }
 
+  private CodecHandles withWriter(MethodHandle newWriter) {
+    return new CodecHandles(newWriter, reader, schema, rowFactory, dryWriter);
+  }
+
   private CodecHandles convertTo(Class<?> type) {
+    MethodType writerType = methodType(void.class, type, Encoder.class);
     return new CodecHandles(
-        writer.asType(methodType(void.class, type, Encoder.class)),
+        writer.asType(writerType),
         reader.asType(methodType(type, Decoder.class)),
         schema,
-        rowFactory);
+        rowFactory,
+        () -> dryWriter.get().asType(writerType));
   }
 
   static MethodHandle findStatic(

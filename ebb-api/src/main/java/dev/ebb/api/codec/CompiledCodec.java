@@ -10,16 +10,22 @@ import org.jspecify.annotations.Nullable;
  * The template that {@link CodecHandles#compile} defines as a hidden class, once per codec. The JIT
  * compiler inlines a method handle only if it is a constant, hence the static fields.
  */
-final class CompiledCodec implements Codec<Object>, RowLayout.Compiled {
+final class CompiledCodec implements Codec<Object>, CodecHandles.Compiled {
   private static final String TYPE_NAME = getClassData(String.class, 0);
   private static final MethodHandle WRITER = getClassData(MethodHandle.class, 1);
   private static final MethodHandle READER = getClassData(MethodHandle.class, 2);
   private static final Supplier<?> SCHEMA = getClassData(Supplier.class, 3);
-  private static final RowLayout.Compiled ROW_CODECS = getClassData(RowLayout.Compiled.class, 4);
+  private static final CodecHandles.Compiled VARIANTS =
+      getClassData(CodecHandles.Compiled.class, 4);
 
   @Override
   public @Nullable Codec<?> deriveRowCodec(Schema schema) {
-    return ROW_CODECS.deriveRowCodec(schema);
+    return VARIANTS.deriveRowCodec(schema);
+  }
+
+  @Override
+  public Codec<?> getDryCodec() {
+    return VARIANTS.getDryCodec();
   }
 
   @Override

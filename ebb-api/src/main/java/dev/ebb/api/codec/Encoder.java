@@ -26,6 +26,9 @@ public final class Encoder {
   /** Present while a value with objects is being written. */
   @Nullable ObjectTable objects;
 
+  /** What a {@link DryRun} has counted in place of writing it. */
+  long skippedByteCount;
+
   public Encoder() {
     this(64);
   }
@@ -41,14 +44,12 @@ public final class Encoder {
 
   public void writeInt(int value) {
     reserve(Integer.BYTES);
-    INT.set(array, size, value);
-    size += Integer.BYTES;
+    writeReservedInt(value);
   }
 
   public void writeLong(long value) {
     reserve(Long.BYTES);
-    LONG.set(array, size, value);
-    size += Long.BYTES;
+    writeReservedLong(value);
   }
 
   /** Writes {@code value} as an unsigned number, seven bits per byte. */
@@ -161,7 +162,20 @@ public final class Encoder {
     LONG.set(array, start, word | (CONTINUATION_BITS & (-1L >>> zeroCount)));
   }
 
-  private void reserve(int byteCount) {
+  /**
+   * Like {@link #writeInt} after {@link #reserve}, which lets a series of writes share registers.
+   */
+  void writeReservedInt(int value) {
+    INT.set(array, size, value);
+    size += Integer.BYTES;
+  }
+
+  void writeReservedLong(long value) {
+    LONG.set(array, size, value);
+    size += Long.BYTES;
+  }
+
+  void reserve(int byteCount) {
     if (byteCount > array.length - size) {
       grow(byteCount);
     }

@@ -57,6 +57,19 @@ final class ObjectTable {
       }
     }
 
+    /** Returns false if no codec within uses the table. */
+    boolean isNeeded() {
+      return getSchema()
+          .streamParts()
+          .anyMatch(
+              part ->
+                  part instanceof Schema.ObjectOf
+                      || part instanceof Schema.Dynamic
+                      || part instanceof Schema.Reference
+                      || part instanceof Schema.Document
+                      || part instanceof Schema.Opaque);
+    }
+
     @Override
     public Schema getSchema() {
       return schema.get();

@@ -25,7 +25,8 @@ final class Primitives {
             Primitives.class, "write" + suffix, void.class, primitive, Encoder.class),
         CodecHandles.findStatic(Primitives.class, "read" + suffix, primitive, Decoder.class),
         () -> Schema.Scalar.valueOf(name.toUpperCase(Locale.ROOT)),
-        _ -> findHandles(primitive, isVarint ? "Fixed" : ""));
+        _ -> findHandles(primitive, isVarint ? "Fixed" : ""),
+        () -> CodecHandles.createSkipper(primitive));
   }
 
   static void writeBoolean(boolean value, Encoder encoder) {
@@ -111,7 +112,7 @@ final class Primitives {
   }
 
   static void writeFixedInt(int value, Encoder encoder) {
-    encoder.writeInt(value);
+    encoder.writeReservedInt(value);
   }
 
   static int readFixedInt(Decoder decoder) {
@@ -119,7 +120,7 @@ final class Primitives {
   }
 
   static void writeFixedLong(long value, Encoder encoder) {
-    encoder.writeLong(value);
+    encoder.writeReservedLong(value);
   }
 
   static long readFixedLong(Decoder decoder) {

@@ -26,11 +26,6 @@ public final class RowLayout {
   private static final Set<Schema> VARINTS =
       Set.of(Scalar.CHAR, Scalar.SHORT, Scalar.INT, Scalar.LONG);
 
-  /** A codec that {@link CodecHandles#compile} has defined. */
-  interface Compiled {
-    @Nullable Codec<?> deriveRowCodec(Schema schema);
-  }
-
   private record PaddedCodec(Codec<Object> codec, int width) implements Codec<@Nullable Object> {
     @Override
     public void encode(@Nullable Object value, Encoder encoder) {
@@ -112,11 +107,11 @@ public final class RowLayout {
     }
     return switch (codec) {
       case ForwardingCodec<?> forwarding -> deriveCodec(forwarding.getTarget(), schema);
-      case Compiled compiled -> wrapCodec(compiled.deriveRowCodec(schema), row -> row);
+      case CodecHandles.Compiled compiled -> wrapCodec(compiled.deriveRowCodec(schema), row -> row);
       case ObjectTable.Scope scope ->
           wrapCodec(
               deriveCodec(scope.codec(), schema),
-              row -> new ObjectTable.Scope(row, scope.schema()));
+              row -> scope.isNeeded() ? new ObjectTable.Scope(row, scope.schema()) : row);
       case ContainerCodecs.NonNullCodec<?> nonNull ->
           wrapCodec(
               deriveCodec(nonNull.codec(), schema),

@@ -2,6 +2,7 @@ package dev.ebb.api.codec;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /**
  * Writes the index of the value's subtype, then the value. A subtype's codec is compiled at its
@@ -22,6 +23,15 @@ final class SealedCodec implements Codec<Object> {
     this.type = type;
     this.subtypes = subtypes.toArray(Subtype[]::new);
     tagDescription = "tag of " + type.getName();
+  }
+
+  /** Returns a codec with the same tags, in which each subtype has another codec. */
+  SealedCodec mapSubtypes(UnaryOperator<Codec<Object>> mapper) {
+    return new SealedCodec(
+        type,
+        Arrays.stream(subtypes)
+            .map(each -> new Subtype(each.type, new Lazy<>(() -> mapper.apply(each.codec.get()))))
+            .toList());
   }
 
   @Override

@@ -123,6 +123,9 @@ public enum ReplayRules {
   /** A block's outputs are routed and sent at once, whatever their size. */
   UNBOUNDED_OUTPUT(Revision.V2),
 
+  /** A stage's unrouted outputs are measured by their encodings, and not by a dry run. */
+  ENCODED_SIZE_SAMPLES(Revision.V3),
+
   /** A combining stage keeps its groups as objects beyond a block's end. */
   UNENCODED_COMBINE_GROUPS(Revision.V2),
 

@@ -83,6 +83,14 @@ class CodecsTest {
           null);
 
   @Test
+  void compilesTheRowCodecOfAClassOnce() {
+    Codec<Positive> codec = Codecs.ofRecord(Positive.class);
+
+    assertThat(RowLayout.findRowCodec(codec).orElseThrow())
+        .isSameAs(RowLayout.findRowCodec(codec).orElseThrow());
+  }
+
+  @Test
   void roundTripsScalars() {
     var value =
         new Scalars(

@@ -3,13 +3,17 @@ package dev.ebb.runtime.keyed;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
+import dev.ebb.state.KeyBatch;
+import dev.ebb.state.KeyList;
 import dev.ebb.state.StateUnavailableException;
 import dev.ebb.state.TaskStore;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 
 /**
  * The keys of the records that are passing through a chain, of which one is current. Records refer
- * to them by index, so all stages of the chain share one copy of their {@link ValueRows}.
+ * to them by index, so all stages of the chain share one lookup of their {@link ValueRows}.
  */
 public final class BatchKeys {
   /** The index of a record that has no key. */
@@ -18,8 +22,7 @@ public final class BatchKeys {
   public static final String ROW_TABLE = "values";
 
   private static final int INITIAL_CAPACITY = 16;
-  private static final int UNENCODABLE = -1;
-  private static final int MAX_GROUP_BYTES = 1 << 10;
+  private static final int NO_ROW = -1;
   private static final Object[] EMPTY = {};
 
   private final TaskState state;
@@ -28,13 +31,20 @@ public final class BatchKeys {
   private final Codec<Object> wakeupCodec;
 
   private final int rowTable;
+  private final KeyBatch rowBatch;
+  private final KeyList rowKeys;
   private final ValueRows rows;
-  private final Encoder rowKeys = new Encoder();
+  private final UseRate rowUses = new UseRate();
+  private final Map<Integer, AccessHistory> historiesByTable = new HashMap<>();
 
-  /** The index in {@link #rows} of the first {@link #indexedCount} keys. */
+  /** The index in {@link #rowKeys} of each key, or {@link #NO_ROW}. */
   private int[] rowIndexes = {};
 
+  /** The keys before this index have a row, unless their codec has failed. */
   private int indexedCount;
+
+  private int linkCount;
+  private long batchNumber;
   private Object[] keys = EMPTY;
   private int size;
   private int previousSize;
@@ -52,14 +62,17 @@ public final class BatchKeys {
     entryCodec = form.getEntryCodec();
     wakeupCodec = form.getWakeupCodec();
     rowTable = state.openTable(ROW_TABLE);
-    rows = new ValueRows(state);
+    rowBatch = state.getStore().createKeyBatch();
+    rowKeys = rowBatch.getKeys();
+    rows = new ValueRows(state, rowBatch);
   }
 
   /** Returns the index of the added key. */
   public int add(Object key) {
     if (size == keys.length) {
-      keys = Arrays.copyOf(keys, Math.max(2 * size, Math.max(previousSize, INITIAL_CAPACITY)));
+      grow();
     }
+    rowIndexes[size] = NO_ROW;
     keys[size] = key;
     return size++;
   }
@@ -79,11 +92,16 @@ public final class BatchKeys {
 
   /** Drops the array too: a store into a new one skips most of the collector's write barrier. */
   public void clear() {
-    previousSize = size;
+    rows.trimBuffers();
+    if (rowKeys.size() > 0) {
+      rowUses.addKeys(size);
+    }
+    rowBatch.clear();
+    batchNumber++;
+    previousSize = size > 0 ? size : previousSize;
     keys = EMPTY;
     size = 0;
     indexedCount = 0;
-    rows.clear();
     form.beginBatch();
   }
 
@@ -97,12 +115,6 @@ public final class BatchKeys {
   public void rollback() {
     transactionNumber++;
     state.getStore().rollback();
-    rows.rollback();
-  }
-
-  /** Passes the committed values on to the store, as {@link #clear} does. */
-  public void storeRows() {
-    rows.storeRows();
   }
 
   /** Counts a read of one element of the list or map in {@code table}. */
@@ -148,57 +160,82 @@ public final class BatchKeys {
     return rows;
   }
 
-  /** Returns the current key's row. The batch's first call looks up the rows of all its keys. */
-  int getRowIndex() {
-    return currentIndex < indexedCount && rowIndexes[currentIndex] != UNENCODABLE
-        ? rowIndexes[currentIndex]
-        : indexRows();
+  int size() {
+    return size;
   }
 
+  long getBatchNumber() {
+    return batchNumber;
+  }
+
+  AccessHistory openHistory(int table) {
+    return historiesByTable.computeIfAbsent(table, _ -> new AccessHistory(this, rowBatch));
+  }
+
+  int takeLinkNumber() {
+    return linkCount++;
+  }
+
+  /** Returns the index of the current key's row in {@link ValueRows}. */
+  int getRowIndex() {
+    rowUses.addUse();
+    int row = rowIndexes[currentIndex];
+    return row != NO_ROW ? row : indexRows();
+  }
+
+  /** Looks up all rows for a hint, unless doing so earlier than a call could change a result. */
+  boolean tryIndexAllRows() {
+    if (indexedCount < size && !form.readsStore()) {
+      indexAllRows();
+    }
+    return indexedCount == size;
+  }
+
+  /** Looks up the rows of all keys together if many will be used, and else the current one. */
   private int indexRows() {
-    if (size > rowIndexes.length) {
-      rowIndexes = Arrays.copyOf(rowIndexes, 2 * size);
+    if (rowUses.isFrequent() || form.readsStore()) {
+      indexAllRows();
     }
-    try {
-      while (indexedCount < size) {
-        indexNextGroup();
-      }
-    } finally {
-      rows.loadAddedRows(); // The choice of a later key's encoding may have missed a read.
-    }
-    if (rowIndexes[currentIndex] == UNENCODABLE) {
-      beginKey(rowTable);
-      throw new IllegalStateException("the key's codec has failed only at its first call");
+    if (rowIndexes[currentIndex] == NO_ROW) {
+      addRowKey(currentIndex);
+      rowBatch.findAddedKeys();
     }
     return rowIndexes[currentIndex];
   }
 
-  /** Encodes many keys before it reads any, since loading bytes that were just stored stalls. */
-  private void indexNextGroup() {
-    rowKeys.clear();
-    int[] keyEnds = rowIndexes;
-    int groupEnd = indexedCount;
-    for (; groupEnd < size && rowKeys.getSize() < MAX_GROUP_BYTES; groupEnd++) {
-      appendRowKey(keys[groupEnd]);
-      keyEnds[groupEnd] = rowKeys.getSize();
-    }
-    for (int start = 0; indexedCount < groupEnd; indexedCount++) {
-      int end = keyEnds[indexedCount];
-      rowIndexes[indexedCount] =
-          end == start ? UNENCODABLE : rows.addKey(rowKeys.getArray(), start, end - start);
-      start = end;
+  private void indexAllRows() {
+    try {
+      for (; indexedCount < size; indexedCount++) {
+        if (rowIndexes[indexedCount] == NO_ROW) {
+          tryAddRowKey(indexedCount);
+        }
+      }
+    } finally {
+      rowBatch.findAddedKeys(); // The choice of a later key's encoding may have missed a read.
     }
   }
 
-  private void appendRowKey(Object key) {
-    int start = rowKeys.getSize();
+  private void tryAddRowKey(int index) {
     try {
-      rowKeys.writeVarLong(rowTable);
-      entryCodec.encode(key, rowKeys);
+      addRowKey(index);
     } catch (StateUnavailableException | OutOfMemoryError e) {
       throw e;
     } catch (Throwable _) {
-      rowKeys.truncate(start); // It must fail its own record's call, and not this one.
+      // It must fail its own record's call, and not this one.
+    }
+  }
+
+  private void addRowKey(int index) {
+    Encoder key = rowKeys.beginKey();
+    key.writeVarLong(rowTable);
+    entryCodec.encode(keys[index], key);
+    rowIndexes[index] = rowKeys.finishKey();
+  }
+
+  private void grow() {
+    keys = Arrays.copyOf(keys, Math.max(2 * size, Math.max(previousSize, INITIAL_CAPACITY)));
+    if (keys.length > rowIndexes.length) {
+      rowIndexes = Arrays.copyOf(rowIndexes, keys.length);
     }
   }
 }

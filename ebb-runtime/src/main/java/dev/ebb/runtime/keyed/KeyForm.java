@@ -21,6 +21,11 @@ public interface KeyForm {
   <M> NamedTable<M> openNamedTable(
       String tableName, Codec<M> nameCodec, Supplier<Object> currentKey);
 
+  /** Returns whether the entry codec may read the store, so that the time of its call matters. */
+  default boolean readsStore() {
+    return false;
+  }
+
   default void beginBatch() {}
 
   default void onBlobWritten(int blobTable, Object key) {}

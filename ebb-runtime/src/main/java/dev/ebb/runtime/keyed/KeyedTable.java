@@ -4,7 +4,6 @@ import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Encoder;
-import dev.ebb.state.AccessHistory;
 import dev.ebb.state.BulkRead;
 import dev.ebb.state.StateUnavailableException;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +14,7 @@ record KeyedTable(TaskState state, int table, BatchKeys keys, AccessHistory hist
   private static final int MIN_ELEMENT_READS_FOR_WINDOW = 16;
 
   KeyedTable(TaskState state, int table, BatchKeys keys) {
-    this(state, table, keys, AccessHistory.NONE);
+    this(state, table, keys, keys.openHistory(table));
   }
 
   /** Selects the entry that is named by the current key alone. */
@@ -32,8 +31,7 @@ record KeyedTable(TaskState state, int table, BatchKeys keys, AccessHistory hist
 
   /** Like {@link #select(int, Codec, Object)}, and has the key's next batch prefetch the entry. */
   <N> TaskState selectAndRecord(int section, Codec<N> nameCodec, N name, int valueOffset) {
-    history.recordAccess(
-        keys.getCurrent().hashCode(), encodeKey(section, nameCodec, name), valueOffset);
+    history.recordAccess(encodeKey(section, nameCodec, name), valueOffset);
     return state;
   }
 

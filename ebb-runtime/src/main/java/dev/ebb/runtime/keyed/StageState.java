@@ -7,13 +7,9 @@ import dev.ebb.api.state.ListState;
 import dev.ebb.api.state.MapState;
 import dev.ebb.api.state.StatePrefetcher;
 import dev.ebb.api.state.ValueState;
-import dev.ebb.state.AccessHistory;
 import dev.ebb.state.StateUnavailableException;
 import java.time.Duration;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import java.util.Optional;
-import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The state of one stage in one task, as seen by the current key. */
@@ -27,7 +23,6 @@ public final class StageState implements StatePrefetcher {
   private final Object[] recentHandles = new Object[16];
 
   private int recentHandleCount;
-  private final Map<Integer, AccessHistory> historiesByTable = new LinkedHashMap<>();
 
   public StageState(TaskState state, String stageName, BatchKeys keys, StateExpiry expiry) {
     this.state = state;
@@ -75,11 +70,6 @@ public final class StageState implements StatePrefetcher {
       }
     }
     return false;
-  }
-
-  /** Hints at the entries that the keys with the given hash codes have last read. */
-  public void prefetchRecentEntries(int keyCount, IntUnaryOperator hashCodes) {
-    historiesByTable.values().forEach(history -> history.prefetchEntries(keyCount, hashCodes));
   }
 
   /** Hints at the current key's entries in those states. */
@@ -146,7 +136,7 @@ public final class StageState implements StatePrefetcher {
   }
 
   private <V> ValueState<V> createHandle(ValueState.Descriptor<V> descriptor) {
-    StoredValue<V> stored = openValue(descriptor);
+    StoredValue<V> stored = openValue(descriptor).specialize();
     StateExpiry.Ttl ttl = findTtl(StateExpiry.Kind.VALUE, descriptor.name(), descriptor.ttl());
     return ttl == null ? stored : new ExpiringStates.ExpiringValue<>(stored, ttl);
   }
@@ -197,8 +187,7 @@ public final class StageState implements StatePrefetcher {
   }
 
   private KeyedTable openTable(String tableName) {
-    int table = state.openTable(tableName);
-    return new KeyedTable(state, table, keys, openHistory(table));
+    return new KeyedTable(state, state.openTable(tableName), keys);
   }
 
   private StateExpiry.@Nullable Ttl findTtl(
@@ -210,11 +199,7 @@ public final class StageState implements StatePrefetcher {
     if (removedTtl == null) {
       recentHandleCount = 0; // Another descriptor's handle may ignore this state's deadlines.
     }
-    return expiry.openTtl(kind, stageName, stateName, ttl, this::openHistory);
-  }
-
-  private AccessHistory openHistory(int table) {
-    return historiesByTable.computeIfAbsent(table, _ -> state.getStore().createAccessHistory());
+    return expiry.openTtl(kind, stageName, stateName, ttl, keys::openHistory);
   }
 
   // A descriptor fixes its handle's type, and a miss on an equal descriptor only costs time.

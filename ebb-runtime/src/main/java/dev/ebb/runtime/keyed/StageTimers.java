@@ -145,9 +145,6 @@ public final class StageTimers {
    * #takeTimer} within the same block. It must begin a transaction.
    */
   public List<Wakeup> takeDueWakeups(long nowMs) {
-    if (queue.getEarliestDueTimeMs() <= nowMs) {
-      keys.storeRows(); // Decoding a key may read them from the store.
-    }
     return decodeWakeups(queue.takeDueChunk(nowMs));
   }
 

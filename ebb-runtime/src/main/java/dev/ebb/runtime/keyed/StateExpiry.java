@@ -11,7 +11,6 @@ import dev.ebb.api.state.BlobState;
 import dev.ebb.api.state.ListState;
 import dev.ebb.api.state.MapState;
 import dev.ebb.api.state.ValueState;
-import dev.ebb.state.AccessHistory;
 import dev.ebb.state.StateUnavailableException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -68,7 +67,7 @@ public final class StateExpiry {
       write.run();
       var entry = new Entry(deadlineTable, Bytes.wrap(encodedName));
       long deadlineMs = clock.getAsLong() + ttlMs;
-      history.recordAccess(keys.getCurrent().hashCode(), encodeDeadlineKey(entry), 0);
+      history.recordAccess(encodeDeadlineKey(entry), 0);
       Long previousMs = state.get(Codecs.LONG);
       state.put(Codecs.LONG, deadlineMs);
       if (previousMs == null || previousMs > deadlineMs) {
@@ -183,8 +182,6 @@ public final class StateExpiry {
     if (dueQueue == null) {
       return false;
     }
-    // Otherwise clear() would commit the chunk's removal with the rows, before a read can miss.
-    keys.storeRows();
     try {
       WakeupQueue.Chunk chunk = dueQueue.takeDueChunk(timeMs);
       if (chunk == null) {

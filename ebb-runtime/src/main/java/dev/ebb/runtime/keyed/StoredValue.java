@@ -1,8 +1,13 @@
 package dev.ebb.runtime.keyed;
 
 import dev.ebb.api.codec.Codec;
+import dev.ebb.api.codec.Decoder;
+import dev.ebb.api.codec.Encoder;
 import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.api.state.ValueState;
+import dev.ebb.runtime.jit.ClassCopies;
+import dev.ebb.runtime.schema.TaggedCodec;
+import java.lang.invoke.MethodHandles;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -11,7 +16,10 @@ import org.jspecify.annotations.Nullable;
  * The column and the table are each created by their first write, so a state whose values are all
  * of one kind never looks for the other, and large values can be written without a read.
  */
-final class StoredValue<V> implements ValueState<V> {
+class StoredValue<V> implements ValueState<V> {
+  private static final ClassCopies<?> TAGGED_VALUES =
+      new ClassCopies<>(MethodHandles.lookup(), StoredValue.class, TaggedValueTemplate.class);
+
   private final TaskState state;
   private final BatchKeys keys;
   private final ValueRows rows;
@@ -19,6 +27,7 @@ final class StoredValue<V> implements ValueState<V> {
   private final Supplier<V> defaults;
   private final TaskState.Table column;
   private final TaskState.Table table;
+  private int foundCell;
 
   /** {@code prefix} is empty for a user's value, and separates the engine's values from those. */
   StoredValue(
@@ -37,15 +46,42 @@ final class StoredValue<V> implements ValueState<V> {
     table = state.getTable(prefix + "value/" + name);
   }
 
+  StoredValue(StoredValue<V> original) {
+    state = original.state;
+    keys = original.keys;
+    rows = original.rows;
+    codec = original.codec;
+    defaults = original.defaults;
+    column = original.column;
+    table = original.table;
+  }
+
+  /** Returns an equivalent instance that is faster to use, and slower to create. */
+  @SuppressWarnings("unchecked") // The copy gets this instance's codec.
+  final StoredValue<V> specialize() {
+    return codec instanceof TaggedCodec<V> tagged && tagged.hasShortTag()
+        ? (StoredValue<V>) TAGGED_VALUES.createInstance(tagged.getBodyCodec(), this, tagged)
+        : this;
+  }
+
   @Override
-  @SuppressWarnings("NullAway") // The result is null only if the codec is nullable.
   public V get() {
+    foundCell = findCell();
+    return finishGet();
+  }
+
+  /** Returns the rest of the current key's cell if it starts with {@code marker}. */
+  final @Nullable Decoder openMarkedCell(byte marker) {
     int cell = findCell();
-    if (cell == ValueRows.NO_CELL && !table.exists()) {
-      return defaults.get();
-    }
-    V value = findValue(cell);
-    return value != null || isSetToNull(cell) ? value : defaults.get();
+    foundCell = cell;
+    return cell == ValueRows.NO_CELL ? null : rows.openMarkedCell(cell, marker);
+  }
+
+  /** Returns the value in any form, after the search for its cell. */
+  final V finishGet() {
+    return foundCell == ValueRows.NO_CELL && !table.exists()
+        ? defaults.get()
+        : readValue(foundCell);
   }
 
   /** Returns null if the value is not set. */
@@ -55,12 +91,22 @@ final class StoredValue<V> implements ValueState<V> {
 
   @Override
   public void set(V value) {
-    int length = rows.encodeNewValue(codec, value);
-    if (length <= ValueRows.MAX_VALUE_BYTES && column.open() <= ValueRows.MAX_COLUMN) {
-      rows.putNewValue(keys.getRowIndex(), column.getNumber(), length);
+    codec.encode(value, beginNewValue());
+    storeNewValue();
+  }
+
+  /** Returns the empty buffer for the encoding that {@link #storeNewValue} stores. */
+  final Encoder beginNewValue() {
+    return rows.beginNewValue();
+  }
+
+  final void storeNewValue() {
+    Encoder value = rows.getNewValue();
+    if (value.getSize() <= ValueRows.MAX_VALUE_BYTES && column.open() <= ValueRows.MAX_COLUMN) {
+      rows.putNewValue(keys.getRowIndex(), column.getNumber());
       removeOwnEntry();
     } else {
-      selectOwnEntry().putRaw(rows.takeNewValue());
+      selectOwnEntry().putRaw(value.asBytes());
       removeFromRow();
     }
   }
@@ -84,6 +130,12 @@ final class StoredValue<V> implements ValueState<V> {
     if (table.exists()) {
       selectOwnEntry().addPrefetch(0);
     }
+  }
+
+  @SuppressWarnings("NullAway") // The result is null only if the codec is nullable.
+  private V readValue(int cell) {
+    V value = findValue(cell);
+    return value != null || isSetToNull(cell) ? value : defaults.get();
   }
 
   private int findCell() {

@@ -117,10 +117,15 @@ public final class TaskState {
     stackProbe = new StackProbe();
   }
 
-  public Encoder beginKey(int table) {
+  /** Precedes each use of the store by user code. */
+  void probeStack() {
     if (stackProbe != null) {
       stackProbe.recordAccess();
     }
+  }
+
+  public Encoder beginKey(int table) {
+    probeStack();
     isAccessed = true;
     key.clear();
     key.writeVarLong(table);

@@ -7,53 +7,39 @@ import dev.ebb.api.codec.Encoder;
 import dev.ebb.state.KeyBatch;
 import dev.ebb.state.StateUnavailableException;
 import dev.ebb.state.TaskStore;
-import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The rows of a batch's keys. A row holds the small values of one key, from all stages of a chain,
  * in one entry of the store. It is a sequence of cells: a column number, a length, and that many
  * bytes.
  *
- * <p>The rows are copied from the store in one pass, and the changed ones back in another, so that
- * the waits for memory overlap. In between, a write appends a new version of its row to a buffer,
- * and a rollback returns to the previous version.
+ * <p>A cell is read and overwritten within the cached entry. Only a change of its length rewrites
+ * the row.
  */
 final class ValueRows {
-
   static final int MAX_COLUMN = Byte.MAX_VALUE;
   static final int MAX_VALUE_BYTES = Byte.MAX_VALUE;
   static final int NO_CELL = -1;
 
   private static final int HEADER_BYTES = 2;
-  private static final long NOT_LOADED = -1;
-  private static final int MAX_BUFFER_BYTES = 1 << 20;
   private static final int MAX_RETAINED_BYTES = 64 << 10;
 
   private final TaskState state;
   private final TaskStore store;
   private final KeyBatch keys;
   private final Decoder decoder = Decoder.createCopying();
-  private Encoder buffer = new Encoder();
+  private final Encoder scratch = new Encoder();
+  private final byte[] content = new byte[MAX_VALUE_BYTES + KeyBatch.COPY_SLACK_BYTES];
+  private Encoder newValue = new Encoder(MAX_VALUE_BYTES);
+  private int rowLength;
+  private int cellLength;
+  private boolean hasUsedStore;
 
-  /** The start and the end in {@link #buffer} of each row's latest version. */
-  private long[] ranges = {};
-
-  /** The same for the version that the store has. */
-  private long[] storedRanges = {};
-
-  private int rowCount;
-
-  /** Pairs of a row's index and its range before a write of the transaction. */
-  private long[] undoLog = new long[2];
-
-  private int undoLogSize;
-  private int newCellOffset;
-  private boolean hasReadStore;
-
-  ValueRows(TaskState state) {
+  ValueRows(TaskState state, KeyBatch keys) {
     this.state = state;
+    this.keys = keys;
     store = state.getStore();
-    keys = store.createKeyBatch();
   }
 
   /** Returns a copy of {@code row} in which each column has its number in {@code tableNumbers}. */
@@ -65,217 +51,117 @@ final class ValueRows {
     return Bytes.wrap(copy);
   }
 
-  /** Returns the index of the key's row, which is valid after {@link #loadAddedRows}. */
-  int addKey(byte[] key, int offset, int length) {
-    return keys.add(key, offset, length);
-  }
-
-  /**
-   * Copies the cached rows. Any other is read by the call that needs it, which may have to wait.
-   */
-  void loadAddedRows() {
-    int keyCount = keys.size();
-    if (keyCount > ranges.length) {
-      ranges = Arrays.copyOf(ranges, 2 * keyCount);
-      storedRanges = Arrays.copyOf(storedRanges, 2 * keyCount);
-    }
-    keys.prefetch();
-    for (int row = rowCount; row < keyCount; row++) {
-      int start = buffer.getSize();
-      boolean isLoaded = start < MAX_BUFFER_BYTES / 2 && keys.tryAppendValue(row, buffer);
-      ranges[row] = isLoaded ? getRangeFrom(start) : NOT_LOADED;
-      storedRanges[row] = ranges[row];
-    }
-    rowCount = keyCount;
-  }
-
-  /** Returns the offset of the column's cell, or {@link #NO_CELL}. */
+  /** Returns the column's cell, which is valid until the store's next use, or {@link #NO_CELL}. */
   int findCell(int row, int column) {
-    long range = ranges[row] == NOT_LOADED ? loadRow(row) : ranges[row];
-    byte[] cells = buffer.getArray();
-    for (int cell = getStart(range); cell < getEnd(range); cell += HEADER_BYTES + cells[cell + 1]) {
-      if (cells[cell] == column) {
+    state.probeStack();
+    int length = keys.tryOpenCachedValue(row);
+    if (length == KeyBatch.NOT_CACHED) {
+      length = loadRow(row);
+    }
+    rowLength = length;
+    for (int cell = 0; cell < length; ) {
+      int contentLength = keys.getByte(cell + 1);
+      if (keys.getByte(cell) == column) {
+        cellLength = contentLength;
         return cell;
       }
+      cell += HEADER_BYTES + contentLength;
     }
     return NO_CELL;
   }
 
+  /** Decodes the result of the last {@link #findCell}. */
   <V> V decodeCell(int cell, Codec<V> codec) {
-    byte[] cells = buffer.getArray();
-    decoder.reset(cells, cell + HEADER_BYTES, cells[cell + 1]);
-    return codec.decode(decoder);
+    return codec.decode(openRange(cell + HEADER_BYTES, cellLength));
   }
 
   /**
-   * Encodes {@code value}, and returns its length. {@link #putNewValue} or {@link #takeNewValue}
-   * must follow.
+   * Returns the rest of the last {@link #findCell}'s result, if that starts with {@code marker}.
    */
-  <V> int encodeNewValue(Codec<V> codec, V value) {
-    newCellOffset = buffer.extend(HEADER_BYTES);
-    codec.encode(value, buffer);
-    return buffer.getSize() - newCellOffset - HEADER_BYTES;
+  @Nullable Decoder openMarkedCell(int cell, byte marker) {
+    return keys.getByte(cell + HEADER_BYTES) == marker
+        ? openRange(cell + HEADER_BYTES + 1, cellLength - 1)
+        : null;
   }
 
-  /** Returns the new value, which is valid until the next call. */
-  Bytes takeNewValue() {
-    int offset = newCellOffset + HEADER_BYTES;
-    var value = new Bytes(buffer.getArray(), offset, buffer.getSize() - offset);
-    buffer.truncate(newCellOffset);
-    return value;
+  /** Returns the empty buffer for {@link #getNewValue}. */
+  Encoder beginNewValue() {
+    newValue.clear();
+    return newValue;
   }
 
-  void putNewValue(int row, int column, int length) {
-    int start = newCellOffset;
-    int end = start + HEADER_BYTES + length;
-    buffer.getArray()[start] = (byte) column;
-    buffer.getArray()[start + 1] = (byte) length;
-    int oldCell = findCell(row, column);
-    if (buffer.getSize() > end) { // Rows were loaded behind the new cell.
-      start = buffer.getSize();
-      appendRange(newCellOffset, end);
+  Encoder getNewValue() {
+    return newValue;
+  }
+
+  void putNewValue(int row, int column) {
+    int cell = findCell(row, column);
+    hasUsedStore = true;
+    if (cell != NO_CELL && cellLength == newValue.getSize()) {
+      keys.overwriteRange(cell + HEADER_BYTES, newValue);
+    } else {
+      appendNewValue(row, column, cell);
     }
-    finishVersion(row, start, oldCell);
   }
 
   void removeCell(int row, int column) {
     int cell = findCell(row, column);
     if (cell != NO_CELL) {
-      finishVersion(row, buffer.getSize(), cell);
+      hasUsedStore = true;
+      keys.writeValue(row, copyOtherCells(cell));
     }
   }
 
-  /** Most calls use only their row, and then the store has no transaction to end. */
-  void commit(boolean hasUsedStore) {
-    if (hasUsedStore || hasReadStore) {
-      hasReadStore = false;
+  /** A call that has only read cached rows has no transaction to end. */
+  void commit(boolean hasUsedOtherEntries) {
+    if (hasUsedOtherEntries || hasUsedStore) {
+      hasUsedStore = false;
       store.commit();
     }
-    endTransaction();
   }
 
-  /** Call it after the store's rollback, since it may store the committed rows. */
-  void rollback() {
-    for (int index = undoLogSize - 2; index >= 0; index -= 2) {
-      ranges[(int) undoLog[index]] = undoLog[index + 1];
-    }
-    endTransaction();
-  }
-
-  /** Writes the changed rows to the store. Call it between transactions. */
-  void storeRows() {
-    int firstRow = Arrays.mismatch(ranges, 0, rowCount, storedRanges, 0, rowCount);
-    if (firstRow < 0) {
-      return;
-    }
-    keys.prepareWrites();
-    for (int row = firstRow; row < rowCount; row++) {
-      long range = ranges[row];
-      if (range != storedRanges[row]) {
-        storeRow(row, getStart(range), getEnd(range));
-        storedRanges[row] = range;
-      }
-    }
-    store.commit();
-  }
-
-  /** Commits and stores the rows, and removes them. */
-  void clear() {
-    undoLogSize = 0;
-    storeRows();
-    keys.clear();
-    rowCount = 0;
-    clearBuffer();
-  }
-
-  private void storeRow(int row, int start, int end) {
-    if (start == end) {
-      keys.remove(row);
-    } else {
-      keys.put(row, buffer.getArray(), start, end - start);
+  void trimBuffers() {
+    if (newValue.getArray().length > MAX_RETAINED_BYTES) {
+      newValue = new Encoder(MAX_VALUE_BYTES);
     }
   }
 
-  private void endTransaction() {
-    undoLogSize = 0;
-    if (buffer.getSize() > MAX_BUFFER_BYTES) {
-      unloadRows();
-    }
+  private Decoder openRange(int offset, int length) {
+    keys.copyRange(offset, length, content, 0);
+    decoder.reset(content, 0, length);
+    return decoder;
   }
 
-  private void unloadRows() {
-    storeRows();
-    Arrays.fill(ranges, 0, rowCount, NOT_LOADED);
-    Arrays.fill(storedRanges, 0, rowCount, NOT_LOADED);
-    clearBuffer();
+  private void appendRange(int offset, int length) {
+    int start = scratch.extend(length + KeyBatch.COPY_SLACK_BYTES);
+    keys.copyRange(offset, length, scratch.getArray(), start);
+    scratch.truncate(start + length);
   }
 
-  private void clearBuffer() {
-    if (buffer.getArray().length > MAX_RETAINED_BYTES) {
-      buffer = new Encoder(MAX_RETAINED_BYTES);
-    }
-    buffer.clear();
-  }
-
-  private long loadRow(int row) {
-    int start = buffer.getSize();
+  private int loadRow(int row) {
+    hasUsedStore = true;
     try {
-      keys.appendValue(row, buffer);
+      return keys.openValue(row);
     } catch (StateUnavailableException e) {
       throw state.recordMiss(e);
     }
-    hasReadStore = true;
-    ranges[row] = getRangeFrom(start);
-    storedRanges[row] = ranges[row];
-    return ranges[row];
   }
 
-  /** Appends all cells but {@code omittedCell} to the new version that begins at {@code start}. */
-  private void finishVersion(int row, int start, int omittedCell) {
-    long previous = ranges[row];
-    if (omittedCell == NO_CELL) {
-      appendRange(getStart(previous), getEnd(previous));
-    } else {
-      appendRange(getStart(previous), omittedCell);
-      appendRange(
-          omittedCell + HEADER_BYTES + buffer.getArray()[omittedCell + 1], getEnd(previous));
+  private void appendNewValue(int row, int column, int oldCell) {
+    Encoder cells = copyOtherCells(oldCell);
+    cells.writeByte(column);
+    cells.writeBytes(newValue.asBytes());
+    keys.writeValue(row, cells);
+  }
+
+  /** Returns the row of the last {@link #findCell} without its result, {@code omittedCell}. */
+  private Encoder copyOtherCells(int omittedCell) {
+    scratch.clear();
+    appendRange(0, omittedCell == NO_CELL ? rowLength : omittedCell);
+    if (omittedCell != NO_CELL) {
+      int end = omittedCell + HEADER_BYTES + cellLength;
+      appendRange(end, rowLength - end);
     }
-    if (undoLogSize > 0 && undoLog[undoLogSize - 2] == row && getEnd(previous) == start) {
-      overwritePreviousVersion(row, start);
-      return;
-    }
-    if (undoLogSize == undoLog.length) {
-      undoLog = Arrays.copyOf(undoLog, 2 * undoLogSize);
-    }
-    undoLog[undoLogSize++] = row;
-    undoLog[undoLogSize++] = previous;
-    ranges[row] = getRangeFrom(start);
-  }
-
-  /** Keeps a call that writes many times from filling the buffer. */
-  private void overwritePreviousVersion(int row, int start) {
-    int target = getStart(ranges[row]);
-    int length = buffer.getSize() - start;
-    System.arraycopy(buffer.getArray(), start, buffer.getArray(), target, length);
-    buffer.truncate(target + length);
-    ranges[row] = getRangeFrom(target);
-  }
-
-  private void appendRange(int start, int end) {
-    if (start < end) {
-      buffer.writeRaw(buffer.getArray(), start, end - start);
-    }
-  }
-
-  private long getRangeFrom(int start) {
-    return ((long) start << Integer.SIZE) | buffer.getSize();
-  }
-
-  private static int getStart(long range) {
-    return (int) (range >>> Integer.SIZE);
-  }
-
-  private static int getEnd(long range) {
-    return (int) range;
+    return scratch;
   }
 }

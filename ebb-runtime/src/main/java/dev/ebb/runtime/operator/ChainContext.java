@@ -275,12 +275,6 @@ final class ChainContext {
     }
   }
 
-  void storeRows() {
-    if (keys != null) {
-      keys.storeRows();
-    }
-  }
-
   void clearKeys() {
     if (keys != null) {
       keys.clear();

@@ -379,15 +379,7 @@ public final class ChainExecutor {
    * @throws StateUnavailableException if it must wait for a remote read
    */
   public boolean drain(BooleanSupplier shouldYield) {
-    // Others may read the store before the batch continues.
-    try {
-      boolean isDrained = callInBlock(() -> drainOperators(shouldYield));
-      chain.storeRows();
-      return isDrained;
-    } catch (StateUnavailableException e) {
-      chain.storeRows();
-      throw e;
-    }
+    return callInBlock(() -> drainOperators(shouldYield));
   }
 
   private boolean drainOperators(BooleanSupplier shouldYield) {

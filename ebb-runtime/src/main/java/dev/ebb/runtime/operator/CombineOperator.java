@@ -33,6 +33,10 @@ final class CombineOperator extends Operator {
   private final Codec<Object> codec;
   private final Schema schema;
   private final boolean hasMutableParts;
+
+  /** The {@link EmitCheck} covers all records but those that an earlier combining stage merges. */
+  private final boolean hasCheckedInputs;
+
   private final Decoder decoder = Decoder.createCopying();
   private final String bufferName;
   private final CombineGroups groups;
@@ -44,6 +48,10 @@ final class CombineOperator extends Operator {
     codec = SelfDescribingCodec.enableWithin(stage.inputs().getFirst().codec());
     schema = codec.getSchema();
     hasMutableParts = Schemas.hasMutableParts(schema);
+    hasCheckedInputs =
+        chain.topology.getChain(chain.task).stages().stream()
+            .takeWhile(earlier -> earlier.index() != stage.index())
+            .noneMatch(earlier -> earlier.operation() instanceof Stage.Combine);
     // A schema shows neither nested JSON fields nor the form, so each version must encode such
     // records again.
     int version = chain.topology.getVersion();
@@ -57,7 +65,11 @@ final class CombineOperator extends Operator {
   }
 
   @Override
-  void process(Object record, int keyIndex) {
+  CallLoop createLoop() {
+    return CallLoop.create(this, (record, _) -> process(record));
+  }
+
+  private void process(Object record) {
     groups.addInput(encodesGroups() ? isolateRecord(record) : record, getCallPosition());
     if (groups.getGroups().size() >= MAX_GROUP_COUNT) {
       flushGroups();
@@ -163,6 +175,9 @@ final class CombineOperator extends Operator {
    * record that its codec rejects fails here, and not with the rest of its group.
    */
   private Object isolateRecord(Object record) {
+    if (!hasMutableParts && hasCheckedInputs && !chain.follows(ReplayRules.UNCHECKED_EMITS)) {
+      return record;
+    }
     Encoder encoded = chain.beginRecord();
     codec.encode(record, encoded);
     if (!hasMutableParts || chain.follows(ReplayRules.SHARED_COMBINE_INPUTS)) {

@@ -29,7 +29,11 @@ final class EventTimeOperator extends Operator {
   }
 
   @Override
-  void process(Object record, int keyIndex) {
+  CallLoop createLoop() {
+    return CallLoop.create(this, (record, _) -> process(record));
+  }
+
+  private void process(Object record) {
     long timeMs = Math.max(0, timeSelector.applyAsLong(record));
     if (watermark != null
         && !chain.isSpeculative

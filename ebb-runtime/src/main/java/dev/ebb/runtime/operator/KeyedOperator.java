@@ -56,18 +56,32 @@ sealed class KeyedOperator extends Operator implements KeyedContext<Object, Obje
   }
 
   @Override
-  void process(Object record, int keyIndex) {
+  CallLoop createLoop() {
+    return CallLoop.createKeyed(this, function);
+  }
+
+  @Override
+  void runLoop(CallLoop loop, RecordBatch batch) {
+    chain.state.clearMiss();
+    try {
+      loop.runCalls(batch);
+    } finally {
+      chain.state.rethrowMiss();
+    }
+  }
+
+  /** Precedes the function's call on a record. */
+  final void selectKey(int keyIndex) {
     keys.select(keyIndex);
     if (chain.upgrade != null) {
       chain.upgrade.checkRecordKey(stage.name(), getKey());
     }
     timerPositions.beginCall();
-    chain.state.clearMiss();
-    try {
-      function.process(record, this);
-    } finally {
-      chain.state.rethrowMiss();
-    }
+  }
+
+  /** Follows the function's call on a record, if that has returned. */
+  final void commitCall() {
+    chain.state.rethrowMiss();
     if (chain.isSpeculative) {
       keys.rollback();
     } else {
@@ -78,12 +92,6 @@ sealed class KeyedOperator extends Operator implements KeyedContext<Object, Obje
   @Override
   void prepareBatch(RecordBatch batch) {
     try {
-      state.prefetchRecentEntries(
-          batch.size(),
-          index -> {
-            prefetchIndex = index;
-            return keys.get(batch.getKeyIndex(index)).hashCode();
-          });
       boolean hasOwnEntries = state.hasOwnEntries();
       for (int index = 0; index < batch.size() && (hasHints || hasOwnEntries); index++) {
         keys.select(batch.getKeyIndex(index));

@@ -116,7 +116,11 @@ final class LookupOperator extends Operator {
   }
 
   @Override
-  void process(Object record, int keyIndex) {
+  CallLoop createLoop() {
+    return CallLoop.create(this, (record, _) -> process(record));
+  }
+
+  private void process(Object record) {
     if (record instanceof Marker) {
       if (pendingSenderCount != null && !chain.isSpeculative) {
         pendingSenderCount.set(pendingSenderCount.get() - 1);

@@ -12,7 +12,7 @@ import dev.ebb.runtime.graph.Edge;
 import dev.ebb.runtime.keyed.BatchKeys;
 import dev.ebb.state.StateUnavailableException;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -46,11 +46,17 @@ abstract class Operator implements Context<Object>, CallSite {
   @Nullable StageWatermark watermark;
 
   private final OutputLimit outputLimit;
-  private final OutputPort mainOutput = new OutputPort();
-  private final Map<String, OutputPort> sideOutputs = new LinkedHashMap<>();
+  private final OutputPort mainOutput;
+  private final Map<String, OutputPort> sideOutputs = new HashMap<>();
+
+  /** The main output, and then the side outputs in the order of their first readers. */
+  private final List<OutputPort> outputs = new ArrayList<>();
+
   private @Nullable RecordBatch inputs;
   private int inputCapacity;
+  private @Nullable CallLoop loop;
   private int nextInputIndex;
+  private int runEndIndex;
   private int remainingCheckedCalls = RECORDS_PER_CLOCK_READ;
   private int uncheckedCallCount;
   private int keyIndex = BatchKeys.NO_KEY;
@@ -69,10 +75,16 @@ abstract class Operator implements Context<Object>, CallSite {
     this.chain = chain;
     this.stage = stage;
     outputLimit = new OutputLimit(chain);
+    mainOutput = createPort();
   }
 
-  /** Calls the user's function, which may throw anything, and commits what it wrote. */
-  abstract void process(Object record, int keyIndex);
+  /** Returns the loop over the stage's function, which may throw anything. */
+  abstract CallLoop createLoop();
+
+  /** Runs {@code loop}, within whatever the stage's calls need around them. */
+  void runLoop(CallLoop loop, RecordBatch batch) {
+    loop.runCalls(batch);
+  }
 
   /** Reads what the stage must know before a new executor makes any call. */
   void loadState() {}
@@ -116,7 +128,7 @@ abstract class Operator implements Context<Object>, CallSite {
   }
 
   final void addPartitioner(@Nullable OutputTag<?> tag, Partitioner partitioner) {
-    (tag == null ? mainOutput : sideOutputs.computeIfAbsent(tag.name(), _ -> new OutputPort()))
+    (tag == null ? mainOutput : sideOutputs.computeIfAbsent(tag.name(), _ -> createPort()))
         .addPartitioner(partitioner);
   }
 
@@ -142,6 +154,7 @@ abstract class Operator implements Context<Object>, CallSite {
     callNumber = 0;
     outputLimit.resetCount();
     checksum.reset();
+    outputs.forEach(OutputPort::beginBlock);
     counters = null;
   }
 
@@ -166,13 +179,14 @@ abstract class Operator implements Context<Object>, CallSite {
       prepareBatch(batch);
     }
     while (nextInputIndex < batch.size()) {
-      call(batch, nextInputIndex);
+      int startIndex = nextInputIndex;
+      int maxCount = remainingCheckedCalls > 0 ? 1 : RECORDS_PER_CLOCK_READ - uncheckedCallCount;
+      runCalls(batch, Math.min(batch.size(), startIndex + maxCount));
       finishCall();
-      chain.output.storeFullChunks(); // A sink's messages can be far larger than its inputs.
       if (++nextInputIndex < batch.size() && routeIfLarge()) {
         return true;
       }
-      if (checkYield(shouldYield)) {
+      if (checkYield(nextInputIndex - startIndex, shouldYield)) {
         return false;
       }
     }
@@ -188,17 +202,44 @@ abstract class Operator implements Context<Object>, CallSite {
    * for seconds. So each of the next calls is checked, until that many have passed without a yield.
    * So is each of the first calls. The count spans batches, since those of slow calls are small.
    */
-  private boolean checkYield(BooleanSupplier shouldYield) {
+  private boolean checkYield(int callCount, BooleanSupplier shouldYield) {
     if (remainingCheckedCalls > 0) {
       remainingCheckedCalls--;
-    } else if (++uncheckedCallCount % RECORDS_PER_CLOCK_READ != 0) {
+    } else if ((uncheckedCallCount += callCount) < RECORDS_PER_CLOCK_READ) {
       return false;
     }
+    uncheckedCallCount = 0;
     boolean isYielding = shouldYield.getAsBoolean();
     if (isYielding) {
       remainingCheckedCalls = RECORDS_PER_CLOCK_READ;
     }
     return isYielding;
+  }
+
+  /**
+   * Starts the call on the next input, and returns its index.
+   *
+   * @throws RuntimeException if the call must be skipped
+   */
+  final int beginInputCall(RecordBatch batch) {
+    int index = nextInputIndex;
+    beginCall(batch.getKeyIndex(index), batch.getPositionOnEdge(index));
+    chain.checkCall(this);
+    return index;
+  }
+
+  /** Finishes the call and moves to the next input, unless {@link #drainInputs} has work first. */
+  final boolean tryAdvance() {
+    if (nextInputIndex + 1 >= runEndIndex || unroutedCount >= nextEstimateCount) {
+      return false;
+    }
+    finishCall();
+    nextInputIndex++;
+    return true;
+  }
+
+  final int getKeyIndex() {
+    return keyIndex;
   }
 
   /** Starts a call whose outputs carry the key at {@code newKeyIndex}. */
@@ -253,10 +294,11 @@ abstract class Operator implements Context<Object>, CallSite {
       counters.undoCall(callNumber);
     }
     outputLimit.resetCount();
-    mainOutput.undoCall(callNumber);
-    sideOutputs.values().forEach(port -> port.undoCall(callNumber));
-    unroutedCount = mainOutput.size();
-    sideOutputs.values().forEach(port -> unroutedCount += port.size());
+    unroutedCount = 0;
+    for (OutputPort port : outputs) {
+      port.undoCall(callNumber);
+      unroutedCount += port.size();
+    }
     dropRandom();
   }
 
@@ -277,9 +319,7 @@ abstract class Operator implements Context<Object>, CallSite {
   }
 
   final List<OutputPort> listOutputs() {
-    var ports = new ArrayList<>(List.of(mainOutput));
-    ports.addAll(sideOutputs.values());
-    return ports;
+    return outputs;
   }
 
   /** Returns how many of the stage's inputs have become dead letters. */
@@ -307,15 +347,25 @@ abstract class Operator implements Context<Object>, CallSite {
 
   /** Routes the outputs of the finished calls if they are large, and returns whether it has. */
   final boolean routeIfLarge() {
-    if (unroutedCount < nextEstimateCount || chain.follows(ReplayRules.UNBOUNDED_OUTPUT)) {
+    return unroutedCount >= nextEstimateCount && estimateAndRoute();
+  }
+
+  private boolean estimateAndRoute() {
+    nextEstimateCount = unroutedCount + RECORDS_PER_ESTIMATE;
+    if (chain.follows(ReplayRules.UNBOUNDED_OUTPUT)) {
       return false;
     }
-    nextEstimateCount = unroutedCount + RECORDS_PER_ESTIMATE;
-    long byteCount = mainOutput.estimateBatchBytes(chain.beginRecord());
-    for (OutputPort port : sideOutputs.values()) {
-      byteCount += port.estimateBatchBytes(chain.beginRecord());
+    long byteCount = 0;
+    for (int index = 0; index < outputs.size(); index++) {
+      byteCount += outputs.get(index).estimateBatchBytes();
     }
-    if (byteCount < MAX_UNROUTED_SHARE * chain.output.getMaxBlockBytes()) {
+    double maxBytes = MAX_UNROUTED_SHARE * chain.output.getMaxBlockBytes();
+    if (byteCount < maxBytes) {
+      // The records so far suggest that the next ones cannot reach the limit.
+      if (byteCount * (unroutedCount + 4L * RECORDS_PER_CLOCK_READ) < maxBytes * unroutedCount
+          && !chain.follows(ReplayRules.ENCODED_SIZE_SAMPLES)) {
+        nextEstimateCount = (unroutedCount / RECORDS_PER_CLOCK_READ + 1) * RECORDS_PER_CLOCK_READ;
+      }
       return false;
     }
     routeOutputs();
@@ -329,8 +379,7 @@ abstract class Operator implements Context<Object>, CallSite {
     if (outputObserver != null) {
       outputObserver.run();
     }
-    mainOutput.routeBatch();
-    sideOutputs.values().forEach(OutputPort::routeBatch);
+    outputs.forEach(OutputPort::routeBatch);
   }
 
   @Override
@@ -382,8 +431,13 @@ abstract class Operator implements Context<Object>, CallSite {
     return random;
   }
 
+  private OutputPort createPort() {
+    outputs.add(new OutputPort(chain));
+    return outputs.getLast();
+  }
+
   private void addOutput(OutputPort port, Object record) {
-    port.checkRecord(record, chain);
+    port.checkRecord(record);
     unroutedCount++;
     long position = RecordPositions.derivePosition(callPosition, callOutputCount++);
     if (port.add(record, keyIndex, position, callNumber) > OutputLimit.UNMEASURED_RECORD_COUNT) {
@@ -391,31 +445,34 @@ abstract class Operator implements Context<Object>, CallSite {
     }
   }
 
-  private void call(RecordBatch batch, int index) {
-    beginCall(batch.getKeyIndex(index), batch.getPositionOnEdge(index));
+  /** Makes calls up to {@code endIndex} at most. The last one, which may have failed, is open. */
+  private void runCalls(RecordBatch batch, int endIndex) {
+    if (loop == null) {
+      loop = createLoop();
+    }
+    runEndIndex = endIndex;
     try {
-      chain.checkCall(this);
-      if (!tryHoldRecord(batch, index)) {
-        process(batch.getRecord(index), keyIndex);
-      }
+      runLoop(loop, batch);
     } catch (StateUnavailableException e) {
       abortCall();
       if (!chain.isSpeculative) {
-        startReads(batch, index);
+        startReads(batch, nextInputIndex);
         throw e;
       }
     } catch (Exception | AssertionError e) {
       abortCall();
       rejectInput(
-          chain.getEdge(batch.getEdgeId(index)),
+          chain.getEdge(batch.getEdgeId(nextInputIndex)),
           chain.findKey(keyIndex),
-          batch.getRecord(index),
+          batch.getRecord(nextInputIndex),
           e);
+      chain.output.storeFullChunks();
     } catch (StackOverflowError e) {
-      chain.handleOverflow(this, e, () -> call(batch, index));
+      chain.handleOverflow(this, e, () -> runCalls(batch, nextInputIndex + 1));
     } catch (OutOfMemoryError e) {
-      mainOutput.discardBatch(); // The report of the crash needs memory.
-      sideOutputs.clear();
+      for (int port = 0; port < outputs.size(); port++) {
+        outputs.get(port).discardBatch(); // The report of the crash needs memory.
+      }
       throw e;
     }
   }
@@ -426,7 +483,7 @@ abstract class Operator implements Context<Object>, CallSite {
     try {
       // The field lets describeCall name the record if one of these calls fails.
       for (nextInputIndex = stalledIndex + 1; nextInputIndex < batch.size(); nextInputIndex++) {
-        call(batch, nextInputIndex);
+        runCalls(batch, nextInputIndex + 1);
         abortCall();
       }
       nextInputIndex = stalledIndex;

@@ -36,7 +36,7 @@ public final class OutputLimit {
       measuredCallNumber = callNumber;
       resetCount();
     }
-    byteCount += port.measureRecord(record, chain.beginRecord());
+    byteCount += port.measureRecord(record);
     if (byteCount > MAX_CALL_BYTES) {
       throw new ExceededError();
     }

@@ -2,6 +2,7 @@ package dev.ebb.runtime.operator;
 
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Decoder;
+import dev.ebb.api.codec.DryRun;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.api.codec.Schema;
 import dev.ebb.api.compat.ReplayRules;
@@ -32,7 +33,13 @@ final class OutputPort {
   private static final long PACKED_HEADER = 1L << Integer.SIZE;
 
   private final List<Partitioner> routers = new ArrayList<>();
-  private @Nullable Codec<Object> checkedCodec;
+  private final ChainContext chain;
+  private @Nullable DryRun dryRun;
+  private boolean needsEmitCheck;
+
+  /** Null unless the current block checks the records. */
+  private @Nullable DryRun emitCheck;
+
   private Object[] records = NO_RECORDS;
   private int[] keyIndexes = {};
   private long[] positions = {};
@@ -43,18 +50,24 @@ final class OutputPort {
   private long lastCallNumber = -1;
   private int sizeBeforeLastCall;
 
+  OutputPort(ChainContext chain) {
+    this.chain = chain;
+  }
+
   void addPartitioner(Partitioner partitioner) {
     routers.add(partitioner);
-    if (partitioner.needsEmitCheck()) {
-      checkedCodec = partitioner.getCodec();
-    }
+    needsEmitCheck |= partitioner.needsEmitCheck();
   }
 
   /** Throws if {@code record} will need its codec, and that refuses it. See {@link EmitCheck}. */
-  void checkRecord(Object record, ChainContext chain) {
-    if (checkedCodec != null && !chain.follows(ReplayRules.UNCHECKED_EMITS)) {
-      checkedCodec.encode(record, chain.beginRecord());
+  void checkRecord(Object record) {
+    if (emitCheck != null) {
+      emitCheck.checkValue(record);
     }
+  }
+
+  void beginBlock() {
+    emitCheck = needsEmitCheck && !chain.follows(ReplayRules.UNCHECKED_EMITS) ? getDryRun() : null;
   }
 
   /** Returns the number of records that the call has added. */
@@ -84,24 +97,21 @@ final class OutputPort {
   }
 
   /** Returns about how much of the heap the batch so far takes. Call it between calls. */
-  long estimateBatchBytes(Encoder scratch) {
+  long estimateBatchBytes() {
     for (; estimatedCount < size; estimatedCount++) {
       // Multiples of the golden ratio fall evenly on each phase of any period in the sizes.
       if (((estimatedCount + SAMPLE_OFFSET) * 0x9E3779B9) >>> (Integer.SIZE - SAMPLE_BITS) == 0) {
-        scratch.clear();
-        estimatedBytes += measureRecord(records[estimatedCount], scratch) << SAMPLE_BITS;
+        estimatedBytes += measureRecord(records[estimatedCount]) << SAMPLE_BITS;
       }
     }
     return estimatedBytes;
   }
 
-  /** Returns about how much of the heap {@code record} takes. {@code scratch} must be empty. */
-  long measureRecord(Object record, Encoder scratch) {
-    Codec<Object> codec = findCodec();
-    if (codec == null || !UserCode.tryRun(() -> codec.encode(record, scratch))) {
-      return RECORD_OVERHEAD_BYTES; // Only a handoff may fail for a codec.
-    }
-    return RECORD_OVERHEAD_BYTES + (long) scratch.getSize();
+  /** Returns about how much of the heap {@code record} takes. */
+  long measureRecord(Object record) {
+    Long contentBytes =
+        routers.isEmpty() ? null : UserCode.tryCall(() -> measureContent(record)).orElse(null);
+    return RECORD_OVERHEAD_BYTES + (contentBytes == null ? 0 : contentBytes);
   }
 
   void discardBatch() {
@@ -177,6 +187,22 @@ final class OutputPort {
     for (int index = 0; index < routers.size(); index++) {
       routers.get(index).route(batch, index == routers.size() - 1);
     }
+  }
+
+  private long measureContent(Object record) {
+    if (!chain.follows(ReplayRules.ENCODED_SIZE_SAMPLES)) {
+      return getDryRun().measureValue(record);
+    }
+    Encoder encoded = chain.beginRecord();
+    routers.getFirst().getCodec().encode(record, encoded);
+    return encoded.getSize();
+  }
+
+  private DryRun getDryRun() {
+    if (dryRun == null) {
+      dryRun = chain.topology.callInForm(() -> new DryRun(routers.getFirst().getCodec()));
+    }
+    return dryRun;
   }
 
   private void addDecodedRecord(Decoder decoder, LongSupplier nextPosition) {

@@ -15,8 +15,16 @@ final class SinkOperator extends Operator {
   }
 
   @Override
-  void process(Object record, int keyIndex) {
+  CallLoop createLoop() {
+    return CallLoop.create(this, (record, _) -> process(record));
+  }
+
+  private void process(Object record) {
     chain.sendMessage(
-        stage, chain.findKey(keyIndex), SinkEncoding.formatRecord(formatter, record), checksum);
+        stage,
+        chain.findKey(getKeyIndex()),
+        SinkEncoding.formatRecord(formatter, record),
+        checksum);
+    chain.output.storeFullChunks(); // The messages can be far larger than the inputs.
   }
 }

@@ -21,11 +21,16 @@ final class StatelessOperator extends Operator {
   }
 
   @Override
-  void process(Object record, int keyIndex) {
+  CallLoop createLoop() {
+    return CallLoop.create(this, function);
+  }
+
+  @Override
+  void runLoop(CallLoop loop, RecordBatch batch) {
     if (feedsOnlySinks) {
-      SinkEncoding.runStep(() -> function.process(record, this));
+      SinkEncoding.runStep(() -> loop.runCalls(batch));
     } else {
-      function.process(record, this);
+      loop.runCalls(batch);
     }
   }
 

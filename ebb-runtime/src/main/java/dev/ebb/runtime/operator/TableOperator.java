@@ -51,8 +51,12 @@ final class TableOperator extends Operator {
   }
 
   @Override
-  void process(Object record, int keyIndex) {
-    TableUpdate update = function.createUpdate(chain.getKeys().get(keyIndex), record);
+  CallLoop createLoop() {
+    return CallLoop.create(this, (record, _) -> process(record));
+  }
+
+  private void process(Object record) {
+    TableUpdate update = function.createUpdate(chain.getKeys().get(getKeyIndex()), record);
     emit(update);
     if (chain.isSpeculative) {
       var _ = rows.get(update.key()); // Starts the reads of the update.

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param rowCodec null if new values have the usual layout
  */
-record TaggedCodec<V>(
+public record TaggedCodec<V>(
     int tag,
     Codec<V> codec,
     @Nullable Codec<V> rowCodec,
@@ -56,16 +56,28 @@ record TaggedCodec<V>(
             }));
   }
 
+  /** Returns whether {@link #encode} writes one byte, {@link #getMarker}, before the body. */
+  public boolean hasShortTag() {
+    return tag <= Byte.MAX_VALUE;
+  }
+
+  /** Returns the first byte that {@link #encode} writes. */
+  public byte getMarker() {
+    return (byte) ((rowCodec == null ? 0 : ROW_FLAG) | (hasShortTag() ? tag : LONG_TAG_MARKER));
+  }
+
+  /** Returns the codec of what {@link #encode} writes after the tag. */
+  public Codec<V> getBodyCodec() {
+    return rowCodec == null ? codec : rowCodec;
+  }
+
   @Override
   public void encode(V value, Encoder encoder) {
-    int flag = rowCodec == null ? 0 : ROW_FLAG;
-    if (tag <= Byte.MAX_VALUE) {
-      encoder.writeByte(flag | tag);
-    } else {
-      encoder.writeByte(flag | LONG_TAG_MARKER);
+    encoder.writeByte(getMarker());
+    if (!hasShortTag()) {
       encoder.writeVarLong(tag);
     }
-    (rowCodec == null ? codec : rowCodec).encode(value, encoder);
+    getBodyCodec().encode(value, encoder);
   }
 
   @Override

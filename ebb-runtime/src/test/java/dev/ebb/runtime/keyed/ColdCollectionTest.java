@@ -126,7 +126,6 @@ class ColdCollectionTest {
     openStage();
     IntStream.range(0, ELEMENT_COUNT)
         .forEach(index -> runCall(state -> write.accept(state, index)));
-    keys.storeRows();
     states.failOver(64 << 20);
     openStage();
 

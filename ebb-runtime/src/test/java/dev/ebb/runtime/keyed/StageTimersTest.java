@@ -99,7 +99,6 @@ class StageTimersTest {
       removeTimer(new Timer(0, START_MS + step - 1));
       addTimer(new Timer(0, START_MS + step), START_MS);
       keys.commit();
-      keys.storeRows();
       sizeBytes = step == 1 ? state.getStore().getStateBytes() : sizeBytes;
     }
 

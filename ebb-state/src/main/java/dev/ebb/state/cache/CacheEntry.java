@@ -8,11 +8,11 @@ import dev.ebb.state.format.KeyHash;
  * Accessors for the cached entry at an address, which is a multiple of 8.
  *
  * <pre>
- *  0  size of the whole entry, with spare room for the value
+ *  0  size of the whole entry, with spare room for the value, plus the number of links
  *  4  value length, or -1 for a key without a value
  *  8  state: the index in the dirty list, DEAD, or the complement of the flush that cleaned it
  * 12  access time (13 bits), access count (2 bits), key length (17 bits)
- * 16  key, then value
+ * 16  key, then value; the entry ends with its {@link EntryLinks links}
  * </pre>
  */
 public final class CacheEntry {
@@ -33,6 +33,7 @@ public final class CacheEntry {
   static final int KEY_OFFSET = 16;
   private static final int COUNT_SHIFT = 17;
   private static final int TIME_SHIFT = 19;
+  private static final int LINK_BYTES = Long.BYTES + Integer.BYTES;
   private static final int MAX_FREE_SPARE_BYTES = 64;
 
   private CacheEntry() {}
@@ -49,7 +50,7 @@ public final class CacheEntry {
 
   /** Appends the value, if any, to {@code target}. */
   public static void appendValue(long entry, Encoder target) {
-    append(getValueAddress(entry), Math.max(getValueLength(entry), 0), target);
+    NativeMemory.append(getValueAddress(entry), Math.max(getValueLength(entry), 0), target);
   }
 
   /** Copies up to {@code length} bytes from {@code offset} of the value. */
@@ -60,8 +61,14 @@ public final class CacheEntry {
     }
   }
 
-  static int computeSize(int keyLength, int valueLength) {
-    return (KEY_OFFSET + keyLength + Math.max(valueLength, 0) + Long.BYTES - 1) & -Long.BYTES;
+  static int computeSize(int keyLength, int valueLength, int linkCount) {
+    return (KEY_OFFSET
+            + keyLength
+            + Math.max(valueLength, 0)
+            + linkCount * LINK_BYTES
+            + Long.BYTES
+            - 1)
+        & -Long.BYTES;
   }
 
   /** Writes the header and the key of a clean entry. The caller sets the value. */
@@ -73,7 +80,41 @@ public final class CacheEntry {
   }
 
   static int getSize(long entry) {
-    return NativeMemory.getInt(entry);
+    return NativeMemory.getInt(entry) & -Long.BYTES;
+  }
+
+  static int getLinkCount(long entry) {
+    return NativeMemory.getInt(entry) & (Long.BYTES - 1);
+  }
+
+  /** Reserves the end of {@code entry} for links that refer to nothing. */
+  static void setLinkCount(long entry, int linkCount) {
+    NativeMemory.setInt(entry, getSize(entry) | linkCount);
+    for (int link = 0; link < linkCount; link++) {
+      NativeMemory.setLong(getLinkAddress(entry, link), NONE);
+    }
+  }
+
+  static long getLinkAddress(long entry, int link) {
+    return entry + getSize(entry) - (link + 1L) * LINK_BYTES;
+  }
+
+  /** Returns the offset in {@code entry} of the value's byte, or of its end if it is shorter. */
+  static int locateValue(long entry, int valueOffset) {
+    return KEY_OFFSET
+        + getKeyLength(entry)
+        + Math.min(valueOffset, Math.max(getValueLength(entry), 0));
+  }
+
+  /** Returns the size of a copy of {@code entry} that has {@code linkCount} links. */
+  static int computeCopySize(long entry, int linkCount) {
+    return computeSize(getKeyLength(entry), getValueLength(entry), linkCount);
+  }
+
+  /** Copies all but the links of {@code source} to {@code target}, which has {@code size} bytes. */
+  static void copyContent(long source, long target, int size) {
+    NativeMemory.copy(source, target, computeCopySize(source, 0));
+    NativeMemory.setInt(target, size);
   }
 
   static int getState(long entry) {
@@ -93,15 +134,18 @@ public final class CacheEntry {
   }
 
   static boolean hasKey(long entry, byte[] key, int offset, int length) {
-    if (getKeyLength(entry) != length) {
-      return false;
-    }
+    return getKeyLength(entry) == length
+        && hasWord(entry, key, offset, length)
+        && (length <= Long.BYTES || hasLaterWords(entry, key, offset, length));
+  }
+
+  private static boolean hasLaterWords(long entry, byte[] key, int offset, int length) {
     for (int index = Long.BYTES; index < length; index += Long.BYTES) {
       if (!hasWord(entry + index, key, offset + index, length - index)) {
         return false;
       }
     }
-    return hasWord(entry, key, offset, length);
+    return true;
   }
 
   private static boolean hasWord(long entry, byte[] key, int offset, int length) {
@@ -111,7 +155,7 @@ public final class CacheEntry {
 
   /** Returns whether a value of {@code valueLength} fits without wasting half of the entry. */
   static boolean canHold(long entry, int valueLength) {
-    int requiredSize = computeSize(getKeyLength(entry), valueLength);
+    int requiredSize = computeSize(getKeyLength(entry), valueLength, getLinkCount(entry));
     int spareBytes = getSize(entry) - requiredSize;
     return spareBytes >= 0 && spareBytes <= Math.max(requiredSize, MAX_FREE_SPARE_BYTES);
   }
@@ -131,7 +175,7 @@ public final class CacheEntry {
 
   static void copyKey(long entry, Encoder target) {
     target.clear();
-    append(entry + KEY_OFFSET, getKeyLength(entry), target);
+    NativeMemory.append(entry + KEY_OFFSET, getKeyLength(entry), target);
   }
 
   /** Appends the entry in the form that {@link EntryCursor} reads. */
@@ -139,7 +183,7 @@ public final class CacheEntry {
     int keyLength = getKeyLength(entry);
     int valueLength = getValueLength(entry);
     EntryCursor.writeHeader(target, keyLength, valueLength);
-    append(entry + KEY_OFFSET, keyLength + Math.max(valueLength, 0), target);
+    NativeMemory.append(entry + KEY_OFFSET, keyLength + Math.max(valueLength, 0), target);
   }
 
   static void recordAccess(long entry, int time) {
@@ -185,18 +229,7 @@ public final class CacheEntry {
     return getUsage(entry) & MAX_KEY_BYTES;
   }
 
-  private static long getValueAddress(long entry) {
+  static long getValueAddress(long entry) {
     return entry + KEY_OFFSET + getKeyLength(entry);
-  }
-
-  private static void append(long address, int length, Encoder target) {
-    if (length <= NativeMemory.LINE_BYTES) {
-      int offset = target.extend(NativeMemory.LINE_BYTES);
-      NativeMemory.readLine(address, target.getArray(), offset, length);
-      target.truncate(offset + length);
-    } else {
-      int offset = target.extend(length);
-      NativeMemory.read(address, target.getArray(), offset, length);
-    }
   }
 }

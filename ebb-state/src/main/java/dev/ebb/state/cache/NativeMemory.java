@@ -1,5 +1,7 @@
 package dev.ebb.state.cache;
 
+import dev.ebb.api.codec.Encoder;
+import dev.ebb.state.KeyBatch;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.lang.ref.Cleaner;
 import java.nio.ByteOrder;
@@ -16,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * exhausts the compiler's budget: see {@code journal/decisions/cost-per-event.md}.
  */
 final class NativeMemory {
-  static final int LINE_BYTES = Prefetcher.OVERREAD_BYTES;
+  static final int LINE_BYTES = 64;
 
   private static final long ARRAY_BASE = UnsafeApi.arrayBaseOffset(byte[].class);
   private static final boolean IS_LITTLE_ENDIAN =
@@ -55,6 +57,10 @@ final class NativeMemory {
     return allocatedBytes;
   }
 
+  static byte getByte(long address) {
+    return UnsafeApi.getByte(address);
+  }
+
   static int getInt(long address) {
     return UnsafeApi.getInt(address);
   }
@@ -79,18 +85,22 @@ final class NativeMemory {
   }
 
   /**
-   * Copies {@code length} bytes, and overwrites the rest of {@link #LINE_BYTES} in {@code target}.
-   * Unlike those of {@link #read}, its stores do not overlap, so the CPU can forward them to loads.
+   * Like {@link #read}, but may overwrite {@link KeyBatch#COPY_SLACK_BYTES} more. Its stores do not
+   * overlap, so the CPU can forward them to the loads that follow.
    */
-  static void readLine(long address, byte[] target, int offset, int length) {
-    Objects.checkFromIndexSize(offset, LINE_BYTES, target.length);
-    int lastIndex = Math.max(length - 1, 0) & -Long.BYTES; // A later word may miss the CPU's cache.
-    for (int index = 0; index < LINE_BYTES; index += Long.BYTES) {
-      UnsafeApi.putLong(
-          target,
-          ARRAY_BASE + offset + index,
-          UnsafeApi.getLong(address + Math.min(index, lastIndex)));
+  static void readWords(long address, byte[] target, int offset, int length) {
+    Objects.checkFromIndexSize(offset, length + KeyBatch.COPY_SLACK_BYTES, target.length);
+    if (length <= Long.BYTES) {
+      UnsafeApi.putLong(target, ARRAY_BASE + offset, UnsafeApi.getLong(address));
+    } else {
+      readBlocks(address, target, ARRAY_BASE + offset, length);
     }
+  }
+
+  static void append(long address, int length, Encoder target) {
+    int offset = target.extend(length + KeyBatch.COPY_SLACK_BYTES);
+    readWords(address, target.getArray(), offset, length);
+    target.truncate(offset + length);
   }
 
   static void write(long address, byte[] source, int offset, int length) {
@@ -106,21 +116,54 @@ final class NativeMemory {
     UnsafeApi.setMemory(address, length, (byte) 0);
   }
 
-  /** Copies a short range as eight words that may overlap, so no branch depends on its length. */
-  private static void copyRange(
-      byte @Nullable [] source,
-      long sourceOffset,
-      byte @Nullable [] target,
-      long targetOffset,
-      int length) {
-    if (length < Long.BYTES || length > MAX_WORD_COPY_BYTES) {
-      UnsafeApi.copyMemory(source, sourceOffset, target, targetOffset, length);
+  private static void readBlocks(long address, byte[] target, long to, int length) {
+    if (length > MAX_WORD_COPY_BYTES) {
+      UnsafeApi.copyMemory(null, address, target, to, length);
       return;
     }
-    for (int index = 0; index < MAX_WORD_COPY_BYTES; index += Long.BYTES) {
-      int offset = Math.min(index, length - Long.BYTES);
-      UnsafeApi.putLong(
-          target, targetOffset + offset, UnsafeApi.getLong(source, sourceOffset + offset));
+    readBlock(address, target, to);
+    if (length > KeyBatch.COPY_SLACK_BYTES) {
+      readBlock(address + KeyBatch.COPY_SLACK_BYTES, target, to + KeyBatch.COPY_SLACK_BYTES);
     }
+  }
+
+  private static void readBlock(long address, byte[] target, long to) {
+    for (int index = 0; index < KeyBatch.COPY_SLACK_BYTES; index += Long.BYTES) {
+      UnsafeApi.putLong(target, to + index, UnsafeApi.getLong(address + index));
+    }
+  }
+
+  /** Copies a short range as its first and last words, which may overlap, and without a loop. */
+  private static void copyRange(
+      byte @Nullable [] source, long from, byte @Nullable [] target, long to, int length) {
+    if (length >= Integer.BYTES && length < Long.BYTES) {
+      int last = length - Integer.BYTES;
+      UnsafeApi.putInt(target, to, UnsafeApi.getInt(source, from));
+      UnsafeApi.putInt(target, to + last, UnsafeApi.getInt(source, from + last));
+    } else if (length < Long.BYTES || length > MAX_WORD_COPY_BYTES) {
+      UnsafeApi.copyMemory(source, from, target, to, length);
+    } else {
+      copyEnds(source, from, target, to, length, 0);
+      if (length > 2 * Long.BYTES) {
+        copyEnds(source, from, target, to, length, Long.BYTES);
+      }
+      if (length > 4 * Long.BYTES) {
+        copyEnds(source, from, target, to, length, 2 * Long.BYTES);
+        copyEnds(source, from, target, to, length, 3 * Long.BYTES);
+      }
+    }
+  }
+
+  /** Copies the two words that are {@code distance} bytes from the ends of a range. */
+  private static void copyEnds(
+      byte @Nullable [] source,
+      long from,
+      byte @Nullable [] target,
+      long to,
+      int length,
+      int distance) {
+    int last = length - Long.BYTES - distance;
+    UnsafeApi.putLong(target, to + distance, UnsafeApi.getLong(source, from + distance));
+    UnsafeApi.putLong(target, to + last, UnsafeApi.getLong(source, from + last));
   }
 }

@@ -1,7 +1,6 @@
 package dev.ebb.state.cache;
 
 import dev.ebb.api.codec.Encoder;
-import java.util.function.IntUnaryOperator;
 
 /**
  * Loads a batch of entries into the CPU's cache. A lookup is a chain of dependent loads, each of
@@ -10,15 +9,21 @@ import java.util.function.IntUnaryOperator;
  */
 final class Prefetcher {
   /** How far past the end of a page a load may reach. Checking an entry's size would delay it. */
-  static final int OVERREAD_BYTES = 64;
+  static final int OVERREAD_BYTES = 128;
 
-  private static final int CAPACITY = 512;
+  private static final int CAPACITY = 256;
   private static final int CACHE_LINE_BYTES = 64;
 
-  private final long[] hintedHashes = new long[CAPACITY];
+  /** The hashes of the hinted keys, and then their entries. */
+  private final long[] hints = new long[CAPACITY];
+
   private final int[] hintedOffsets = new int[CAPACITY];
-  private final long[] hintedEntries = new long[CAPACITY];
   private int hintCount;
+
+  /** Pairs of an entry and an address within it. */
+  private final long[] ranges = new long[2 * CAPACITY];
+
+  private int rangeEnd;
 
   /** Keeps the compiler from removing the loads. */
   @SuppressWarnings("UnusedVariable")
@@ -26,77 +31,69 @@ final class Prefetcher {
 
   /** Adds the entry of {@code key}, and the line of it that holds {@code valueOffset}. */
   void addHint(HashIndex index, Encoder key, int valueOffset) {
-    addHint(
-        index,
-        index.computeHash(key),
-        Math.clamp(valueOffset, 0, Integer.MAX_VALUE / 2) + key.getSize());
-  }
-
-  void addHint(HashIndex index, long hash, int offsetFromKey) {
     if (hintCount == CAPACITY) {
       loadHints(index);
     }
-    hintedHashes[hintCount] = hash;
-    hintedOffsets[hintCount++] = offsetFromKey;
+    hints[hintCount] = index.computeHash(key);
+    hintedOffsets[hintCount++] = valueOffset;
   }
 
   void loadHints(HashIndex index) {
-    loadValues(index, hintedHashes, hintedEntries, hintCount, position -> hintedOffsets[position]);
-    hintCount = 0;
-  }
-
-  /** Like {@link #loadCandidates}, but loads two lines from each offset on, within the entry. */
-  void loadValues(
-      HashIndex index, long[] hashes, long[] entries, int count, IntUnaryOperator offsetsFromKey) {
-    findCandidates(index, hashes, entries, 0, count);
-    loadEntries(entries, 0, count, CacheEntry.KEY_OFFSET);
-    long sum = 0;
-    for (int position = 0; position < count; position++) {
-      long entry = entries[position];
-      if (entry != CacheEntry.NONE) {
-        int lastOffset = CacheEntry.getSize(entry) - Integer.BYTES;
-        int offset = CacheEntry.KEY_OFFSET + offsetsFromKey.applyAsInt(position);
-        sum += NativeMemory.getInt(entry + Math.min(offset, lastOffset));
-        sum += NativeMemory.getInt(entry + Math.min(offset + CACHE_LINE_BYTES, lastOffset));
+    loadCandidates(index, hints, 0, hintCount, CACHE_LINE_BYTES);
+    for (int position = 0; position < hintCount; position++) {
+      long entry = hints[position];
+      if (entry != CacheEntry.NONE && hintedOffsets[position] > 0) {
+        addRange(entry, entry + CacheEntry.locateValue(entry, hintedOffsets[position]));
       }
     }
+    hintCount = 0;
+    loadRanges();
+  }
+
+  /** Adds the start of {@code entry}, and two lines from {@code address} on, which is within it. */
+  void addRange(long entry, long address) {
+    if (rangeEnd == ranges.length) {
+      loadRanges();
+    }
+    ranges[rangeEnd++] = entry;
+    ranges[rangeEnd++] = address;
+  }
+
+  void loadRanges() {
+    long sum = 0;
+    for (int position = 0; position < rangeEnd; position += 2) {
+      long entry = ranges[position];
+      long address = ranges[position + 1];
+      sum +=
+          NativeMemory.getInt(entry)
+              + NativeMemory.getInt(entry + CacheEntry.KEY_OFFSET + Integer.BYTES)
+              + NativeMemory.getInt(address)
+              + NativeMemory.getInt(address + CACHE_LINE_BYTES - Integer.BYTES);
+    }
+    rangeEnd = 0;
     checksum += sum;
   }
 
   /**
-   * Sets a range of {@code entries} to the {@link HashIndex#findCandidate candidates} for the same
-   * range of {@code hashes}, and loads the start of each.
+   * Replaces a range of hashes in {@code items} with their {@link HashIndex#findCandidate
+   * candidates}, and loads about {@code entryBytes} of each.
    */
-  void loadCandidates(HashIndex index, long[] hashes, long[] entries, int start, int end) {
-    findCandidates(index, hashes, entries, start, end);
-    loadStarts(entries, start, end);
-  }
-
-  void loadStarts(long[] entries, int start, int end) {
-    loadEntries(entries, start, end, CACHE_LINE_BYTES);
-  }
-
-  private void findCandidates(HashIndex index, long[] hashes, long[] entries, int start, int end) {
-    for (int position = start; position < end; position++) {
-      entries[position] = index.getFirstSlotAddress(hashes[position]);
-    }
+  void loadCandidates(HashIndex index, long[] items, int start, int end, int entryBytes) {
+    int lastOffset = Math.min(entryBytes, OVERREAD_BYTES) - Integer.BYTES;
     long sum = 0;
     for (int position = start; position < end; position++) {
-      sum += NativeMemory.getInt(entries[position]);
+      sum += NativeMemory.getInt(index.getFirstSlotAddress(items[position]));
     }
     for (int position = start; position < end; position++) {
-      entries[position] = index.findCandidate(hashes[position]);
+      items[position] = index.findCandidate(items[position]);
     }
-    checksum += sum;
-  }
-
-  /** Loads each entry from its start to {@code lastOffset}, which is at most one line further. */
-  private void loadEntries(long[] entries, int start, int end, int lastOffset) {
-    long sum = 0;
     for (int position = start; position < end; position++) {
-      long entry = entries[position];
+      long entry = items[position];
       if (entry != CacheEntry.NONE) {
-        sum += NativeMemory.getInt(entry) + NativeMemory.getInt(entry + lastOffset);
+        sum +=
+            NativeMemory.getInt(entry)
+                + NativeMemory.getInt(entry + lastOffset / 2)
+                + NativeMemory.getInt(entry + lastOffset);
       }
     }
     checksum += sum;

@@ -8,8 +8,9 @@ public final class SharedCache {
   /** The unit of access times. */
   static final Duration TIME_UNIT = Duration.ofSeconds(4);
 
+  static final int MAX_PAGE_BYTES = 32 << 10;
+
   private static final int MIN_PAGE_BYTES = 1 << 10;
-  private static final int MAX_PAGE_BYTES = 32 << 10;
   private static final int MIN_PAGE_COUNT = 1024;
   private static final int MAX_PAGES_PER_SWEEP = 256;
   private static final long MAX_EXCESS_BYTES = 64 << 20;

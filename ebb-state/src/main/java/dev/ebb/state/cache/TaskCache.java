@@ -3,7 +3,8 @@ package dev.ebb.state.cache;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.DecodingException;
 import dev.ebb.api.codec.Encoder;
-import dev.ebb.state.AccessHistory;
+import dev.ebb.state.KeyBatch;
+import dev.ebb.state.TaskStore;
 import dev.ebb.state.format.EntryCursor;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -22,6 +23,8 @@ public final class TaskCache {
   private final DirtyList dirty;
   private final UndoLog undoLog;
   private final Prefetcher prefetcher = new Prefetcher();
+  private final EntryLinks links = new EntryLinks(prefetcher);
+  private Encoder reportedWrite = new Encoder();
   private @Nullable CacheExport export;
   private @Nullable Consumer<Bytes> writeObserver;
   private int startedFlushCount;
@@ -39,13 +42,8 @@ public final class TaskCache {
 
   /** Returns the entry of {@code key} and counts the access, or returns {@link CacheEntry#NONE}. */
   public long find(Encoder key) {
-    long entry = expectedEntry;
+    long entry = index.find(key, expectedEntry);
     expectedEntry = CacheEntry.NONE;
-    if (entry == CacheEntry.NONE
-        || CacheEntry.isDead(entry)
-        || !CacheEntry.hasKey(entry, key.getArray(), 0, key.getSize())) {
-      entry = index.find(key);
-    }
     if (entry != CacheEntry.NONE) {
       if (export != null) {
         markHot(key, entry);
@@ -95,12 +93,9 @@ public final class TaskCache {
     }
   }
 
-  public EntryHandles createHandles() {
-    return new EntryHandles(this, index, prefetcher);
-  }
-
-  public AccessHistory createAccessHistory() {
-    return new HintTable(this, index, prefetcher);
+  /** Returns a batch that leaves the keys that are not cached to {@code store}. */
+  public KeyBatch createKeyBatch(TaskStore store) {
+    return new CachedKeyBatch(store, this, index, prefetcher, links);
   }
 
   public void addPrefetch(Encoder key, int valueOffset) {
@@ -140,8 +135,8 @@ public final class TaskCache {
     long entry = find(key);
     if (entry == CacheEntry.NONE) {
       entry = insertDirty(key, length);
-    } else if (tryOverwrite(entry, value, offset, length)) {
-      return;
+    } else if (CacheEntry.canHold(entry, length)) {
+      prepareOverwrite(entry);
     } else {
       entry = resizeEntry(entry, key, length);
     }
@@ -154,8 +149,9 @@ public final class TaskCache {
   }
 
   public void commit() {
-    if (writeObserver != null && isInTransaction()) {
-      undoLog.encodeWrittenEntries(writeObserver);
+    Consumer<Bytes> observer = writeObserver;
+    if (observer != null) {
+      undoLog.forEachWrittenEntry(entry -> reportWrite(entry, observer));
     }
     undoLog.clear();
   }
@@ -281,15 +277,15 @@ public final class TaskCache {
 
   public void trimBuffers() {
     undoLog.trimBuffers();
+    reportedWrite = new Encoder();
   }
 
   /** Frees all entries. */
   public void free() {
     undoLog.clear();
     dirty.clear();
-    pages.listPages().forEach(pages::free);
+    pages.listPages().forEach(this::freePage);
     index.free();
-    invalidateAddresses();
   }
 
   /** Spares the next {@link #find} its search, if that is for the key of {@code entry}. */
@@ -301,15 +297,25 @@ public final class TaskCache {
     CacheEntry.recordAccess(entry, shared.getTime());
   }
 
-  /** Sets the value of {@code entry} within the transaction, unless it needs another size. */
-  boolean tryOverwrite(long entry, byte[] value, int offset, int length) {
-    if (!CacheEntry.canHold(entry, length)) {
-      return false;
-    }
+  /** Lets the transaction change the value of {@code entry} in place. */
+  void prepareOverwrite(long entry) {
     undoLog.recordOverwrite(entry);
     dirty.markModified(entry);
-    CacheEntry.setValue(entry, value, offset, length);
-    return true;
+  }
+
+  /** Replaces {@code entry} with one that has room for links, unless a transaction is open. */
+  void reserveLinks(long entry, int linkCount) {
+    if (isInTransaction()) {
+      return;
+    }
+    if (CacheEntry.isDirty(entry)) {
+      dirty.markModified(entry); // An export has counted the old size.
+    }
+    int size = CacheEntry.computeCopySize(entry, linkCount);
+    long copy = pages.allocateEntry(size);
+    CacheEntry.copyContent(entry, copy, size);
+    CacheEntry.setLinkCount(copy, linkCount);
+    replaceEntry(entry, copy);
   }
 
   /** Returns a number that changes whenever the address of an entry may have become invalid. */
@@ -344,11 +350,18 @@ public final class TaskCache {
         index.remove(entry);
       }
     }
-    pages.free(page);
-    invalidateAddresses();
+    freePage(page);
   }
 
-  private void invalidateAddresses() {
+  private void reportWrite(long entry, Consumer<Bytes> observer) {
+    reportedWrite.clear();
+    CacheEntry.encode(entry, reportedWrite);
+    observer.accept(reportedWrite.asBytes());
+  }
+
+  private void freePage(Page page) {
+    links.invalidatePage(page);
+    pages.free(page);
     freedPageCount++;
     expectedEntry = CacheEntry.NONE;
   }
@@ -368,10 +381,15 @@ public final class TaskCache {
     int size = CacheEntry.getSize(entry);
     long copy = pages.allocateSurvivor(size);
     NativeMemory.copy(entry, copy, size);
-    index.replace(entry, copy);
+    replaceEntry(entry, copy);
+  }
+
+  private void replaceEntry(long entry, long replacement) {
+    index.replace(entry, replacement);
     if (CacheEntry.isDirty(entry)) {
-      dirty.replace(entry, copy);
+      dirty.replace(entry, replacement);
     }
+    CacheEntry.setState(entry, CacheEntry.DEAD);
   }
 
   private long insertDirty(Encoder key, int valueLength) {
@@ -387,22 +405,26 @@ public final class TaskCache {
     // The spare room lets a value that keeps growing stay in place most of the time.
     int oldLength = CacheEntry.getValueLength(previous);
     int spareBytes = oldLength > 0 && valueLength > oldLength ? valueLength / 8 : 0;
-    long entry = createEntry(key, valueLength + spareBytes, 0);
+    int linkCount = CacheEntry.getLinkCount(previous);
+    long entry = createEntry(key, valueLength + spareBytes, 0, linkCount);
+    CacheEntry.setLinkCount(entry, linkCount);
     CacheEntry.copyUsage(previous, entry);
     undoLog.recordReplace(entry, previous);
     dirty.markModified(previous);
-    dirty.replace(previous, entry);
-    index.replace(previous, entry);
-    CacheEntry.setState(previous, CacheEntry.DEAD);
+    replaceEntry(previous, entry);
     return entry;
   }
 
   private long createEntry(Encoder key, int valueCapacity, int accessTime) {
+    return createEntry(key, valueCapacity, accessTime, 0);
+  }
+
+  private long createEntry(Encoder key, int valueCapacity, int accessTime, int linkCount) {
     if (key.getSize() > CacheEntry.MAX_KEY_BYTES) {
       throw new IllegalArgumentException(
           "state key has " + key.getSize() + " bytes, the limit is " + CacheEntry.MAX_KEY_BYTES);
     }
-    int size = CacheEntry.computeSize(key.getSize(), valueCapacity);
+    int size = CacheEntry.computeSize(key.getSize(), valueCapacity, linkCount);
     long entry = pages.allocateEntry(size);
     CacheEntry.initialize(entry, size, key, accessTime);
     return entry;

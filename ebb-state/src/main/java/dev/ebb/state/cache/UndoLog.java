@@ -1,9 +1,8 @@
 package dev.ebb.state.cache;
 
-import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Encoder;
 import java.util.Arrays;
-import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
 /** The writes of a transaction. It holds addresses, so no entry may move while it is not empty. */
 final class UndoLog {
@@ -36,6 +35,9 @@ final class UndoLog {
 
   /** Records that the value of {@code entry} is about to be overwritten in place. */
   void recordOverwrite(long entry) {
+    if (end > 0 && records[end - RECORD_LONGS] == entry) {
+      return; // Undoing the previous record also undoes this write.
+    }
     addRecord(entry, entry, CacheEntry.getState(entry), CacheEntry.getValueLength(entry));
     CacheEntry.appendValue(entry, oldValues);
   }
@@ -45,12 +47,9 @@ final class UndoLog {
   }
 
   /** Passes each written entry to {@code consumer}. The last one of a key has its final value. */
-  void encodeWrittenEntries(Consumer<Bytes> consumer) {
-    var encoded = new Encoder();
+  void forEachWrittenEntry(LongConsumer consumer) {
     for (int position = 0; position < end; position += RECORD_LONGS) {
-      encoded.clear();
-      CacheEntry.encode(records[position], encoded);
-      consumer.accept(encoded.asBytes());
+      consumer.accept(records[position]);
     }
   }
 

@@ -4,7 +4,6 @@ import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.cluster.io.ObjectRange;
-import dev.ebb.state.AccessHistory;
 import dev.ebb.state.BulkRead;
 import dev.ebb.state.ChangeFeed;
 import dev.ebb.state.DeadlineReader;
@@ -140,13 +139,8 @@ final class CachedTaskStore implements TaskStore, Flusher.Listener {
   }
 
   @Override
-  public AccessHistory createAccessHistory() {
-    return cache.createAccessHistory();
-  }
-
-  @Override
   public KeyBatch createKeyBatch() {
-    return new CachedKeyBatch(this, cache.createHandles());
+    return cache.createKeyBatch(this);
   }
 
   @Override

@@ -12,9 +12,7 @@ import dev.ebb.state.StoredState;
 import dev.ebb.state.TaskStore;
 import dev.ebb.state.TransferPacer;
 import dev.ebb.state.UploadBacklog;
-import dev.ebb.state.format.DistinctKeys;
 import dev.ebb.state.format.EntryCursor;
-import dev.ebb.state.format.KeyHash;
 import dev.ebb.state.format.KeyOrder;
 import dev.ebb.state.storage.Bundle;
 import java.util.Arrays;
@@ -107,7 +105,7 @@ public abstract class SynchronousTaskStore implements TaskStore {
 
   @Override
   public KeyBatch createKeyBatch() {
-    return new KeyList();
+    return new CopyingKeyBatch(this);
   }
 
   @Override
@@ -268,49 +266,5 @@ public abstract class SynchronousTaskStore implements TaskStore {
   private static UnsupportedOperationException createNoFilesException() {
     return new UnsupportedOperationException(
         "a synchronous store neither checkpoints nor migrates");
-  }
-
-  private final class KeyList implements KeyBatch {
-    private final DistinctKeys keys = new DistinctKeys(KeyHash.RUN_SEED);
-
-    @Override
-    public int add(byte[] key, int offset, int length) {
-      return keys.addKey(key, offset, length);
-    }
-
-    @Override
-    public int size() {
-      return keys.size();
-    }
-
-    @Override
-    public void prefetch() {}
-
-    @Override
-    public boolean tryAppendValue(int index, Encoder target) {
-      return false;
-    }
-
-    @Override
-    public void appendValue(int index, Encoder target) {
-      var value = new Encoder();
-      get(keys.getKey(index), value);
-      target.writeRaw(value.getArray(), 0, value.getSize());
-    }
-
-    @Override
-    public void put(int index, byte[] value, int offset, int length) {
-      SynchronousTaskStore.this.put(keys.getKey(index), value, offset, length);
-    }
-
-    @Override
-    public void remove(int index) {
-      SynchronousTaskStore.this.remove(keys.getKey(index));
-    }
-
-    @Override
-    public void clear() {
-      keys.clear();
-    }
   }
 }

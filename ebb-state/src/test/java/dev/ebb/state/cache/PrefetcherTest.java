@@ -3,7 +3,6 @@ package dev.ebb.state.cache;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ebb.api.codec.Encoder;
-import dev.ebb.state.AccessHistory;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -33,38 +32,6 @@ class PrefetcherTest {
   void findsNoHintedEntryThatWasEvicted() {
     shared.evictEntries();
 
-    assertThat(cache.find(key)).isEqualTo(CacheEntry.NONE);
-  }
-
-  @Test
-  void ignoresPredictionOfAnEvictedEntry() {
-    AccessHistory history = cache.createAccessHistory();
-    history.recordAccess(5, key, Integer.MAX_VALUE);
-    history.recordAccess(5, key, Integer.MAX_VALUE);
-    history.prefetchEntries(1, _ -> 5);
-    cache.runPrefetches();
-    shared.evictEntries();
-
-    history.prefetchEntries(1000, _ -> 5);
-    cache.runPrefetches();
-
-    assertThat(cache.find(key)).isEqualTo(CacheEntry.NONE);
-  }
-
-  @Test
-  void ignoresPredictedEntryThatChangesWithinItsBatch() {
-    AccessHistory history = cache.createAccessHistory();
-    history.recordAccess(5, key, 0);
-    history.recordAccess(5, key, 0);
-    history.prefetchEntries(1, _ -> 5);
-
-    cache.write(key, new byte[100], 0, 100);
-    history.recordAccess(5, key, 0);
-    assertThat(CacheEntry.getValueLength(cache.find(key))).isEqualTo(100);
-
-    cache.rollback();
-    shared.evictEntries();
-    history.recordAccess(5, key, 0);
     assertThat(cache.find(key)).isEqualTo(CacheEntry.NONE);
   }
 

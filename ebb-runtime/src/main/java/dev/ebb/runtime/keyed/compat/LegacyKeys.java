@@ -81,6 +81,11 @@ final class LegacyKeys implements KeyForm {
   }
 
   @Override
+  public boolean readsStore() {
+    return true;
+  }
+
+  @Override
   public void beginBatch() {
     selector.clearChoices();
     wakeupKeys.beginBatch();

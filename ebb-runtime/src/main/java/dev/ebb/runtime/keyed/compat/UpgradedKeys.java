@@ -70,6 +70,11 @@ final class UpgradedKeys implements KeyForm {
   }
 
   @Override
+  public boolean readsStore() {
+    return entries.readsStore();
+  }
+
+  @Override
   public void beginBatch() {
     entries.beginBatch();
   }

@@ -1,0 +1,74 @@
+package dev.ebb.api.codec;
+
+import java.util.function.ToIntFunction;
+
+/**
+ * Finds out whether a codec accepts a value, and about how large that is, without writing its
+ * numbers, strings and bytes. One thread may use an instance. Pipelines have no use for this class.
+ */
+public final class DryRun {
+  private static final int MAX_RETAINED_BYTES = 64 << 10;
+
+  private record SkippingCodec<T>(Codec<T> codec, ToIntFunction<T> length)
+      implements ForwardingCodec<T> {
+    @Override
+    public Codec<T> getTarget() {
+      return codec;
+    }
+
+    @Override
+    public void encode(T value, Encoder encoder) {
+      encoder.skippedByteCount += length.applyAsInt(value);
+    }
+  }
+
+  private final Codec<Object> codec;
+  private Encoder scratch = new Encoder();
+
+  /** Creates it for the form in which {@code codec} is called now. */
+  public DryRun(Codec<Object> codec) {
+    // An opaque codec's bytes may depend on the codecs around it.
+    this.codec =
+        codec.getSchema().streamParts().anyMatch(Schema.Opaque.class::isInstance)
+            ? codec
+            : deriveCodec(codec);
+  }
+
+  /** Throws what encoding {@code value} would. */
+  public void checkValue(Object value) {
+    if (scratch.getSize() > MAX_RETAINED_BYTES) {
+      scratch = new Encoder();
+    }
+    scratch.clear();
+    codec.encode(value, scratch);
+  }
+
+  /** Like {@link #checkValue}, and returns about the size of the encoding. */
+  public long measureValue(Object value) {
+    scratch.skippedByteCount = 0;
+    checkValue(value);
+    return scratch.getSize() + scratch.skippedByteCount;
+  }
+
+  /** Returns a codec that only encodes, and skips the parts that cannot be refused. */
+  static Codec<Object> deriveCodec(Codec<?> codec) {
+    return FunctionCodec.eraseType(
+        switch (codec) {
+          case ForwardingCodec<?> forwarding -> deriveCodec(forwarding.getTarget());
+          case CodecHandles.Compiled compiled -> compiled.getDryCodec();
+          case SealedCodec sealed -> sealed.mapSubtypes(DryRun::deriveCodec);
+          case ObjectTable.Scope scope when !scope.isNeeded() -> deriveCodec(scope.codec());
+          case ContainerCodecs.NonNullCodec<?> nonNull ->
+              new ContainerCodecs.NonNullCodec<>(deriveCodec(nonNull.codec()), nonNull.location());
+          case ContainerCodecs.NullableCodec<?> nullable ->
+              new ContainerCodecs.NullableCodec<>(deriveCodec(nullable.codec()));
+          case StringCodec strings -> new SkippingCodec<>(strings, String::length);
+          case ArrayCodecs.BytesCodec bytes -> new SkippingCodec<>(bytes, Bytes::length);
+          default -> codec;
+        });
+  }
+
+  static void skipBytes(int byteCount, Encoder encoder) {
+    encoder.skippedByteCount += byteCount;
+  }
+}

@@ -1,0 +1,172 @@
+package dev.ebb.state.cache;
+
+import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.codec.Encoder;
+import dev.ebb.state.KeyBatch;
+import dev.ebb.state.TaskStore;
+import dev.ebb.state.format.KeyHash;
+import java.util.Arrays;
+import java.util.Objects;
+
+/**
+ * Accesses values in place, at the addresses at which their entries were found. An address is used
+ * only while the task has freed no page since, and while its entry has not been replaced.
+ */
+final class CachedKeyBatch extends KeyBatch {
+  private final TaskCache cache;
+  private final HashIndex hashIndex;
+  private final Prefetcher prefetcher;
+  private final EntryLinks links;
+  private long[] entries = {};
+  private int searchedCount;
+  private long freedPageCount;
+
+  /** The size of a recent entry, which is likely that of the next ones. */
+  private int typicalSize = NativeMemory.LINE_BYTES;
+
+  private long openEntry;
+  private long openAddress;
+  private int openLength;
+
+  CachedKeyBatch(
+      TaskStore store,
+      TaskCache cache,
+      HashIndex hashIndex,
+      Prefetcher prefetcher,
+      EntryLinks links) {
+    super(store);
+    this.cache = cache;
+    this.hashIndex = hashIndex;
+    this.prefetcher = prefetcher;
+    this.links = links;
+  }
+
+  @Override
+  public void findAddedKeys() {
+    forgetEntriesIfMoved();
+    int size = keys.size();
+    if (size > entries.length) {
+      entries = Arrays.copyOf(entries, 2 * size);
+    }
+    byte[] array = keys.getArray();
+    for (int index = searchedCount; index < size; index++) {
+      entries[index] =
+          KeyHash.compute(array, keys.getOffset(index), keys.getLength(index), hashIndex.getSeed());
+    }
+    prefetcher.loadCandidates(hashIndex, entries, searchedCount, size, typicalSize);
+    int maxSize = 0;
+    for (int index = searchedCount; index < size; index++) {
+      long candidate = entries[index];
+      if (candidate != CacheEntry.NONE
+          && CacheEntry.hasKey(candidate, array, keys.getOffset(index), keys.getLength(index))) {
+        cache.recordAccess(candidate);
+        maxSize = Math.max(maxSize, CacheEntry.getSize(candidate));
+      } else {
+        entries[index] = CacheEntry.NONE;
+      }
+    }
+    typicalSize = maxSize > 0 ? maxSize : typicalSize;
+    searchedCount = size;
+  }
+
+  @Override
+  public int tryOpenCachedValue(int index) {
+    long entry = getEntry(index);
+    if (entry == CacheEntry.NONE) {
+      return NOT_CACHED;
+    }
+    openEntry = entry;
+    openAddress = CacheEntry.getValueAddress(entry);
+    openLength = Math.max(CacheEntry.getValueLength(entry), 0);
+    return openLength;
+  }
+
+  @Override
+  public int openValue(int index) {
+    var _ = store.read(keys.getKey(index), 0, Bytes.EMPTY.array(), 0);
+    return tryOpenCachedValue(index);
+  }
+
+  @Override
+  public byte getByte(int offset) {
+    return NativeMemory.getByte(openAddress + Objects.checkIndex(offset, openLength));
+  }
+
+  @Override
+  public void copyRange(int offset, int length, byte[] target, int targetOffset) {
+    Objects.checkFromIndexSize(offset, length, openLength);
+    NativeMemory.readWords(openAddress + offset, target, targetOffset, length);
+  }
+
+  @Override
+  public void overwriteRange(int offset, Encoder content) {
+    long address = openAddress + Objects.checkFromIndexSize(offset, content.getSize(), openLength);
+    cache.prepareOverwrite(openEntry);
+    NativeMemory.write(address, content.getArray(), 0, content.getSize());
+    openLength = 0;
+  }
+
+  @Override
+  public void writeValue(int index, Encoder value) {
+    cache.expectEntry(getEntry(index));
+    super.writeValue(index, value);
+  }
+
+  /** Also gives each key an entry with room for the link. */
+  @Override
+  public void prefetchLinks(int link) {
+    for (int index = 0; index < searchedCount; index++) {
+      long entry = getEntry(index);
+      if (entry != CacheEntry.NONE && CacheEntry.getLinkCount(entry) <= link) {
+        cache.reserveLinks(entry, link + 1);
+      } else if (entry == CacheEntry.NONE && keys.getLength(index) <= CacheEntry.MAX_KEY_BYTES) {
+        store.preload(keys.getKey(index)); // A longer key must fail its own call, and not this one.
+      }
+    }
+    forgetEntriesIfMoved();
+    links.loadTargets(entries, searchedCount, link);
+  }
+
+  @Override
+  public boolean updateLink(int index, int link, Encoder target, int valueOffset) {
+    long owner = getEntry(index);
+    if (owner == CacheEntry.NONE || CacheEntry.getLinkCount(owner) <= link) {
+      return true;
+    }
+    long predicted = links.getTarget(owner, link);
+    long entry = hashIndex.find(target, predicted);
+    links.setTarget(owner, link, entry, valueOffset);
+    cache.expectEntry(entry);
+    return predicted == entry || predicted == CacheEntry.NONE;
+  }
+
+  @Override
+  public void clear() {
+    super.clear();
+    searchedCount = 0;
+    openLength = 0;
+  }
+
+  /** Returns {@link CacheEntry#NONE} if the key is not cached. */
+  private long getEntry(int index) {
+    long entry = entries[Objects.checkIndex(index, searchedCount)];
+    return entry != CacheEntry.NONE
+            && freedPageCount == cache.getFreedPageCount()
+            && !CacheEntry.isDead(entry)
+        ? entry
+        : findEntry(index);
+  }
+
+  private long findEntry(int index) {
+    forgetEntriesIfMoved();
+    entries[index] = cache.find(keys.getKey(index));
+    return entries[index];
+  }
+
+  private void forgetEntriesIfMoved() {
+    if (freedPageCount != cache.getFreedPageCount()) {
+      freedPageCount = cache.getFreedPageCount();
+      Arrays.fill(entries, 0, searchedCount, CacheEntry.NONE);
+    }
+  }
+}

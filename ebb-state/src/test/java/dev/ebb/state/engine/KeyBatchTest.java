@@ -1,0 +1,144 @@
+package dev.ebb.state.engine;
+
+import static dev.ebb.state.engine.StoreClient.createValue;
+import static dev.ebb.state.engine.StoreClient.encodeKey;
+import static dev.ebb.state.engine.TestCluster.TASK;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.codec.Encoder;
+import dev.ebb.state.KeyBatch;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A batch holds addresses and links, while entries are replaced, moved and evicted. */
+final class KeyBatchTest {
+  private static final int CACHE_BYTES = 128 << 10;
+  private static final int ROW_COUNT = 300;
+  private static final int BATCH_SIZE = 40;
+
+  private final TestCluster cluster = new TestCluster(1);
+  private final StoreClient client = cluster.addNode(CACHE_BYTES).open(TASK, List.of());
+  private final KeyBatch batch = client.store.createKeyBatch();
+  private final Map<Integer, Bytes> model = new HashMap<>();
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void matchesModelThroughRollbacksAndEvictions(long seed) {
+    var random = new SplittableRandom(seed);
+    for (int round = 0; round < 300; round++) {
+      int[] rows = random.ints(BATCH_SIZE, 0, random.nextBoolean() ? 10 : ROW_COUNT).toArray();
+      beginBatch(rows);
+      int link = random.nextInt(3);
+      batch.prefetchLinks(link);
+      for (int index = 0; index < rows.length; index++) {
+        runCall(index, rows[index], link, random.nextLong());
+      }
+      if (round % 20 == 0) {
+        client.checkpoint();
+      }
+    }
+    model.forEach((id, value) -> assertThat(readStored(id)).isEqualTo(value));
+  }
+
+  @Test
+  void reportsWhetherALinkPredictedTheEntry() {
+    client.putRange(0, 3, 10);
+    beginBatch(0);
+    batch.prefetchLinks(0);
+    batch.updateLink(0, 0, encodeKey(1), 0);
+
+    assertThat(batch.updateLink(0, 0, encodeKey(1), 0)).isTrue();
+    assertThat(batch.updateLink(0, 0, encodeKey(2), 0)).isFalse();
+    assertThat(batch.updateLink(0, 0, encodeKey(2), Integer.MAX_VALUE)).isTrue();
+    batch.prefetchLinks(0);
+    client.assertRange(0, 3, 10);
+  }
+
+  @Test
+  void forgetsALinkIntoAFreedPage() {
+    client.putRange(0, 1, 10);
+    client.put(encodeKey(1), createValue(1, CACHE_BYTES / 2));
+    beginBatch(0);
+    batch.prefetchLinks(0);
+    batch.updateLink(0, 0, encodeKey(1), 0);
+
+    for (int id = 2; id < 10; id++) {
+      beginBatch(0);
+      client.put(encodeKey(id), createValue(id, CACHE_BYTES / 2));
+      client.checkpoint();
+    }
+
+    assertThat(batch.updateLink(0, 0, encodeKey(0), 0)).as("no earlier prediction").isTrue();
+  }
+
+  private void beginBatch(int... ids) {
+    batch.clear();
+    for (int id : ids) {
+      batch.getKeys().beginKey().writeVarLong(id);
+      batch.getKeys().finishKey();
+    }
+    batch.findAddedKeys();
+  }
+
+  /** Changes the row, reads and changes an entry that it links to, and may undo all of it. */
+  private void runCall(int index, int row, int link, long seed) {
+    client.awaitWritable();
+    var writes = new HashMap<Integer, Bytes>();
+    client.runTransaction(
+        () -> {
+          writes.clear();
+          var random = new SplittableRandom(seed);
+          for (int count = random.nextInt(4); count > 0; count--) {
+            Bytes expected = writes.getOrDefault(row, model.getOrDefault(row, Bytes.EMPTY));
+            writes.put(row, changeRow(index, expected, random));
+          }
+          int target = ROW_COUNT + 2 * row + (random.nextInt(8) == 0 ? 1 : 0);
+          batch.updateLink(index, link, encodeKey(target), random.nextInt(3000));
+          assertThat(client.getNow(encodeKey(target))).isEqualTo(model.get(target));
+          if (random.nextInt(4) == 0) {
+            Bytes value = createValue(seed, 1 + random.nextInt(1000));
+            client.store.put(encodeKey(target), value.array(), 0, value.length());
+            writes.put(target, value);
+          }
+          if (random.nextInt(5) == 0) {
+            client.store.rollback();
+            writes.clear();
+          }
+        });
+    model.putAll(writes);
+  }
+
+  private Bytes changeRow(int index, Bytes expected, SplittableRandom random) {
+    int length = batch.tryOpenCachedValue(index);
+    length = length == KeyBatch.NOT_CACHED ? batch.openValue(index) : length;
+    byte[] content = new byte[length + KeyBatch.COPY_SLACK_BYTES];
+    batch.copyRange(0, length, content, 0);
+    assertThat(new Bytes(content, 0, length)).isEqualTo(expected);
+
+    boolean isInPlace = length > 0 && random.nextBoolean();
+    int offset = isInPlace ? random.nextInt(length) : 0;
+    Bytes part =
+        createValue(random.nextLong(), random.nextInt(isInPlace ? length - offset + 1 : 150));
+    var encoded = new Encoder();
+    encoded.writeRaw(part.array(), 0, part.length());
+    if (!isInPlace) {
+      batch.writeValue(index, encoded);
+      return part;
+    }
+    batch.overwriteRange(offset, encoded);
+    System.arraycopy(part.array(), 0, content, offset, part.length());
+    return Bytes.wrap(Arrays.copyOf(content, length));
+  }
+
+  private Bytes readStored(int id) {
+    Bytes value = client.get(encodeKey(id));
+    return value == null ? Bytes.EMPTY : value;
+  }
+}
