@@ -15,13 +15,16 @@ public final class StallTimeline {
    * @param catchUpMillis when the last late alert arrived, before 2 s of schedule without any
    * @param timelyShare the share within the limit, of the alerts scheduled until {@code
    *     resumeMillis}
+   * @param maxLatencyMillis that of the latest alert, until {@code catchUpMillis}
    */
-  public record Stall(long resumeMillis, long catchUpMillis, double timelyShare) {}
+  public record Stall(
+      long resumeMillis, long catchUpMillis, double timelyShare, long maxLatencyMillis) {}
 
   private static final class Bucket {
     long alertCount;
     long timelyCount;
     long lastReceiptMillis;
+    long maxLatencyMillis;
   }
 
   private static final int QUIET_BUCKET_COUNT = 2000 / BUCKET_MILLIS;
@@ -32,6 +35,7 @@ public final class StallTimeline {
     Bucket bucket = buckets.computeIfAbsent(sendMillis / BUCKET_MILLIS, _ -> new Bucket());
     bucket.alertCount++;
     bucket.timelyCount += receiptMillis - sendMillis <= LATENCY_LIMIT_MILLIS ? 1 : 0;
+    bucket.maxLatencyMillis = Math.max(bucket.maxLatencyMillis, receiptMillis - sendMillis);
     bucket.lastReceiptMillis = Math.max(bucket.lastReceiptMillis, receiptMillis);
   }
 
@@ -61,9 +65,17 @@ public final class StallTimeline {
         timelyCount += bucket.timelyCount;
       }
     }
+    // Alerts that were under way at the fault count too.
+    long maxLatencyMillis =
+        buckets.headMap(lastLateIndex, true).values().stream()
+            .filter(bucket -> bucket.lastReceiptMillis >= faultMillis)
+            .mapToLong(bucket -> bucket.maxLatencyMillis)
+            .max()
+            .orElse(0);
     return new Stall(
         resumeMillis - faultMillis,
         catchUpMillis - faultMillis,
-        (double) timelyCount / Math.max(1, alertCount));
+        (double) timelyCount / Math.max(1, alertCount),
+        maxLatencyMillis);
   }
 }

@@ -4,6 +4,7 @@ import dev.ebb.benchmarks.workload.LoadClock;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
@@ -20,6 +21,7 @@ public final class ClusterMonitor {
   private final DoubleSupplier clusterCpuSeconds;
   private final UsageHistory history = new UsageHistory();
   private final Set<ClusterStatus.LateWindow> lateWindows = new LinkedHashSet<>();
+  private final NavigableMap<Long, Long> migrationCounts = new TreeMap<>();
   private ClusterStatus status;
   private long loadStartTimeMillis;
   private long nextSampleMillis = Long.MIN_VALUE;
@@ -51,6 +53,7 @@ public final class ClusterMonitor {
     nextSampleMillis = clock.getMillis() + SAMPLE_INTERVAL_MILLIS;
     loadStartTimeMillis = System.currentTimeMillis() - clock.getMillis();
     admin.fetchStatus().ifPresent(this::applyStatus);
+    migrationCounts.put(clock.getMillis(), migrationCount);
     history.addSample(
         new UsageHistory.Sample(
             clock.getMillis(),
@@ -77,6 +80,12 @@ public final class ClusterMonitor {
 
   public long getMigrationCount() {
     return migrationCount;
+  }
+
+  /** Returns the migrations that ended from {@code startMillis} on the load's clock. */
+  public long countMigrationsSince(long startMillis) {
+    Map.Entry<Long, Long> earlier = migrationCounts.floorEntry(startMillis);
+    return migrationCount - (earlier == null ? 0 : earlier.getValue());
   }
 
   public double getMaxPauseMillis() {

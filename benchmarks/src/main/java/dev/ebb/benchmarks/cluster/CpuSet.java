@@ -3,6 +3,7 @@ package dev.ebb.benchmarks.cluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.StringJoiner;
 import java.util.TreeSet;
@@ -14,6 +15,14 @@ import java.util.stream.IntStream;
 public record CpuSet(List<Integer> cpus) {
   private static final Pattern RANGE = Pattern.compile("(\\d{1,4})(?:-(\\d{1,4}))?");
   private static final String ALLOWED_PREFIX = "Cpus_allowed_list:";
+
+  /** The CPUs' cumulative times. Stolen time counts as busy. */
+  public record Ticks(long idleCount, long totalCount) {
+    public double computeBusyShareSince(Ticks earlier) {
+      long elapsedCount = Math.max(1, totalCount - earlier.totalCount);
+      return 1 - (double) (idleCount - earlier.idleCount) / elapsedCount;
+    }
+  }
 
   public static CpuSet parse(String text) {
     var cpus = new TreeSet<Integer>();
@@ -46,6 +55,21 @@ public record CpuSet(List<Integer> cpus) {
 
   public CpuSet subtract(CpuSet other) {
     return new CpuSet(cpus.stream().filter(cpu -> !other.cpus.contains(cpu)).toList());
+  }
+
+  public Ticks readTicks() throws IOException {
+    long idleCount = 0;
+    long totalCount = 0;
+    for (String line : Files.readAllLines(Path.of("/proc/stat"))) {
+      // The name, and then user, nice, system, idle, iowait, irq, softirq and steal.
+      String[] fields = line.split(" ", -1);
+      if (cpus.stream().anyMatch(cpu -> fields[0].equals("cpu" + cpu))) {
+        long[] counts = Arrays.stream(fields, 1, 9).mapToLong(Long::parseLong).toArray();
+        idleCount += counts[3] + counts[4];
+        totalCount += Arrays.stream(counts).sum();
+      }
+    }
+    return new Ticks(idleCount, totalCount);
   }
 
   /** Restricts all threads of this process to these CPUs. */

@@ -10,6 +10,7 @@ import dev.ebb.benchmarks.cluster.FaultInjector;
 import dev.ebb.benchmarks.cluster.LocalCluster;
 import dev.ebb.benchmarks.cluster.UsageHistory;
 import dev.ebb.benchmarks.generator.Generator;
+import dev.ebb.benchmarks.noise.CpuNoise;
 import dev.ebb.benchmarks.workload.FenceFile;
 import dev.ebb.benchmarks.workload.LoadClock;
 import dev.ebb.benchmarks.workload.Workload;
@@ -19,16 +20,26 @@ import java.util.concurrent.ExecutionException;
 
 /** Starts a local cluster, runs a checked workload against it, and prints what that cost. */
 record ClusterBenchmark(
-    Workload workload, LocalCluster.Config config, ClientOptions clients, List<Fault> faults) {
+    Workload workload,
+    LocalCluster.Config config,
+    CpuNoise.Config noise,
+    ClientOptions clients,
+    List<Fault> faults) {
   private record Result(
-      Verdict verdict, LatencyRecorder latency, Generator generator, ClusterMonitor monitor) {}
+      Verdict verdict,
+      LatencyRecorder latency,
+      Generator generator,
+      ClusterMonitor monitor,
+      double busyShare) {}
 
   /** Returns the exit code. */
   int runBenchmark() throws IOException, InterruptedException, ExecutionException {
     Report.printLine("workload: %s", workload);
     Result result;
-    try (var cluster = new LocalCluster(config, clients.getCredentials())) {
+    try (var cluster = new LocalCluster(config, clients.getCredentials());
+        var cpuNoise = new CpuNoise(noise)) {
       startCluster(cluster);
+      cpuNoise.start(config.cpus());
       result = runWorkload(cluster);
     }
     // Nothing is running any more, so the last line of the report is the last line of output.
@@ -65,12 +76,14 @@ record ClusterBenchmark(
       Phases.runPreload(generator, cluster::throwIfExited);
       LoadClock clock = Phases.createClock();
       LatencyRecorder latency = checker.recordLatency(workload, clock);
+      var busyShare = new BusyShareProbe(config.cpus(), workload, clock);
       List<Probe> probes =
           List.of(
               Probe.ofSchedule(workload, clock),
               Probe.ofGenerator(generator),
               Probe.ofChecker(checker, latency),
               new ClusterProbe(monitor, clock),
+              busyShare,
               new FaultProbe(cluster, injector, workload, clock));
       Verdict verdict =
           Phases.runCheckedLoad(generator, clock, checker, clients.getTimeouts(), probes);
@@ -78,7 +91,7 @@ record ClusterBenchmark(
       for (FaultInjector.Injection injection : injector.getInjections()) {
         Report.printStall(injection, latency.getStalls(), clock);
       }
-      return new Result(verdict, latency, generator, monitor);
+      return new Result(verdict, latency, generator, monitor, busyShare.getBusyShare());
     }
   }
 
@@ -87,10 +100,16 @@ record ClusterBenchmark(
     report.printUsage();
     UsageHistory.Usage usage = report.getUsage();
     double seconds = (report.getEndMillis() - workload.getWarmUpMillis()) / 1e3;
+    Report.printLine(
+        "mean busy share of the cluster's CPUs: %.2f, with noise of gain %s",
+        result.busyShare(), noise.gain());
     Report.printGenerator(result.generator());
     Report.printLine(
-        "CPU-seconds in %.1f s: cluster %.1f, generator and checker %.1f (not counted)",
-        seconds, usage.clusterCpuSeconds(), usage.generatorCpuSeconds());
+        "CPU-seconds in %.1f s: cluster %.1f, %s %.1f (not counted)",
+        seconds,
+        usage.clusterCpuSeconds(),
+        noise.gain() == 0 ? "generator and checker" : "generator, checker and noise",
+        usage.generatorCpuSeconds());
     Report.printLine(
         "%.0f events per CPU-second",
         result.generator().getTimedEventCount() / usage.clusterCpuSeconds());

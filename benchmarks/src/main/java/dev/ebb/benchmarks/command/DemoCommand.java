@@ -1,6 +1,7 @@
 package dev.ebb.benchmarks.command;
 
 import dev.ebb.benchmarks.cluster.LocalCluster;
+import dev.ebb.benchmarks.noise.CpuNoise;
 import dev.ebb.benchmarks.workload.RateProfile;
 import dev.ebb.benchmarks.workload.Workload;
 import java.io.IOException;
@@ -62,6 +63,8 @@ public final class DemoCommand implements Callable<Integer> {
     arguments.addAll(StageWork.calibrate(POSITION_COST).toArguments());
     LocalCluster.Config config =
         cluster.createConfig(workload.getPipeline().toString(), maxWorkers, arguments);
-    return new ClusterBenchmark(workload, config, new ClientOptions(), List.of()).runBenchmark();
+    return new ClusterBenchmark(
+            workload, config, CpuNoise.Config.NONE, new ClientOptions(), List.of())
+        .runBenchmark();
   }
 }

@@ -2,6 +2,7 @@ package dev.ebb.benchmarks.command;
 
 import dev.ebb.benchmarks.cluster.Fault;
 import dev.ebb.benchmarks.cluster.LocalCluster;
+import dev.ebb.benchmarks.noise.CpuNoise;
 import dev.ebb.benchmarks.workload.Workload;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -75,6 +76,7 @@ public final class FleetCommand implements Callable<Integer> {
   private List<Fault> faults = new ArrayList<>();
 
   @Mixin private final ClusterOptions cluster = new ClusterOptions();
+  @Mixin private final NoiseOptions noise = new NoiseOptions();
   @Mixin private final ClientOptions clients = new ClientOptions();
 
   @Override
@@ -92,7 +94,9 @@ public final class FleetCommand implements Callable<Integer> {
     LocalCluster.Config config =
         cluster.createConfig(
             workload.getPipeline().toString(), peakWorkers, createArguments(peakWorkers));
-    return new ClusterBenchmark(workload, config, clients, faults).runBenchmark();
+    CpuNoise.Config noiseConfig =
+        noise.createConfig(workloadOptions.fleet.getOrCreateSeed(), config.cpus().cpus().size());
+    return new ClusterBenchmark(workload, config, noiseConfig, clients, faults).runBenchmark();
   }
 
   private int getPeakWorkers() {

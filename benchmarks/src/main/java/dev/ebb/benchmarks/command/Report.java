@@ -56,6 +56,12 @@ final class Report {
       printLine("low_score alerts: %s", describeLatency(latency.getLowScoreSummary()));
     }
     printLine(
+        "late windows: %d of %d",
+        latency.getWindows().stream()
+            .filter(window -> window.summary().p99Millis() >= StallTimeline.LATENCY_LIMIT_MILLIS)
+            .count(),
+        latency.getWindows().size());
+    printLine(
         "worst 10 s window: p99 %.0f ms, at %d s",
         worst.summary().p99Millis(), worst.startSeconds());
   }
@@ -65,13 +71,14 @@ final class Report {
     StallTimeline.Stall stall = stalls.findStall(faultMillis);
     printLine(
         "fault %s at %s: alerts resumed after %d ms, with %.0f%% within %d ms meanwhile; backlog"
-            + " gone after %d ms",
+            + " gone after %d ms; latest alert %d ms",
         injection.fault(),
         injection.time(),
         stall.resumeMillis(),
         100 * stall.timelyShare(),
         StallTimeline.LATENCY_LIMIT_MILLIS,
-        stall.catchUpMillis());
+        stall.catchUpMillis(),
+        stall.maxLatencyMillis());
   }
 
   static void printGenerator(Generator generator) {

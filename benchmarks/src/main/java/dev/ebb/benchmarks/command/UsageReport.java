@@ -22,8 +22,10 @@ record UsageReport(Workload workload, LatencyRecorder latency, ClusterMonitor mo
     monitor.getDiagnoses().tailMap(workload.getWarmUpMillis()).forEach(this::printDiagnosis);
     UsageHistory.Usage usage = getUsage();
     Report.printLine(
-        "migrations: %d, longest pause %.0f ms",
-        monitor.getMigrationCount(), monitor.getMaxPauseMillis());
+        "migrations: %d, of which %d in the timed phase; longest pause %.0f ms",
+        monitor.getMigrationCount(),
+        monitor.countMigrationsSince(workload.getWarmUpMillis()),
+        monitor.getMaxPauseMillis());
     Report.printLine("workers: %d to %d", usage.minWorkers(), usage.maxWorkers());
     Report.printLine(
         "worker-seconds: %.0f, which is %.0f%% of the %.0f for static provisioning",

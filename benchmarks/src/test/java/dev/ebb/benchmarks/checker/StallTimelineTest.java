@@ -18,6 +18,7 @@ class StallTimelineTest {
     StallTimeline.Stall stall = timeline.findStall(5000);
     assertThat(stall.resumeMillis()).isBetween(2000L, 2100L);
     assertThat(stall.catchUpMillis()).isBetween(3600L, 3800L);
+    assertThat(stall.maxLatencyMillis()).isEqualTo(2000);
     assertThat(stall.timelyShare()).isEqualTo(0.5);
   }
 }
