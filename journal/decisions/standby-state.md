@@ -59,4 +59,5 @@ A difference to the row's previous value would need a second copy of every row o
 
 - `StandbyModelTest` hung: a demoted store was evicted before its listener was set. A listener now also hears of an earlier eviction.
 - It refused a valid chunk, because I took the keys of a chunk to be distinct. A hot entry can be loaded, evicted and loaded again.
+- One of about 600 seeds crashed a demoted store. It had merged the runs of its base, and the next owner's checkpoint was equal to that base, so it loaded no index.
 - I removed 12 rules of the feed and the standby one at a time. Two removals failed no test: the tombstones of a standby's spill, and discarding a working set that was read for an earlier base. Each has a test now.

@@ -102,7 +102,10 @@ final class CachedStandby implements StandbyStore {
   @Override
   public void rebase(long cut, StoredState checkpoint) {
     if (phase == Phase.FOLLOWING) {
-      nextBase = checkpoint.equals(layers.history().getBase()) ? null : checkpoint;
+      // Even an equal checkpoint needs indexes, if a demoted store has merged its runs.
+      if (cut > committedCut || !checkpoint.equals(layers.history().getBase())) {
+        nextBase = checkpoint;
+      }
       committedCut = Math.max(committedCut, cut);
       requestFiles();
       stager.confirmCut(cut);

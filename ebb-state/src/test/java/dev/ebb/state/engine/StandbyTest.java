@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ebb.cluster.TaskId;
 import dev.ebb.simulation.Simulation;
+import dev.ebb.state.ChangeFeed;
 import dev.ebb.state.RunFile;
 import dev.ebb.state.StandbyStore;
+import dev.ebb.state.StoredState;
 import dev.ebb.state.TaskStore;
 import java.io.IOException;
 import java.time.Duration;
@@ -212,6 +214,29 @@ final class StandbyTest {
     promoted.assertRange(0, 5000, 2048);
     cluster.setObjectStoreAvailable(true);
     assertThat(promoted.checkpoint()).allMatch(run -> run.name().contains("/2-"));
+  }
+
+  @Test
+  void demotedStoreReloadsTheRunsOfItsBaseThatItHadMerged() throws IOException {
+    for (int round = 0; round < 4; round++) {
+      owner.putRange(0, 100, 40);
+      owner.checkpoint();
+    }
+    simulation.runFor(Duration.ofSeconds(30));
+    StandbyLink link = connect();
+    link.sendDelta();
+    StandbyStore demoted = owner.store.demote().orElseThrow();
+    StoreClient promoted = link.promote();
+    ChangeFeed feed = promoted.store.resumeChangeFeed();
+    CompletableFuture<StoredState> upload = promoted.startCheckpoint();
+    long cut = feed.cutAtCheckpoint();
+    demoted.addChunk(feed.readChunk(1000));
+    assertThat(simulation.await(upload)).isEqualTo(feed.getBase());
+
+    demoted.rebase(cut, feed.getBase());
+
+    TaskStore store = simulation.await(demoted.promote(3, null));
+    new StoreClient(simulation, ownerNode.engine, store).assertRange(0, 100, 40);
   }
 
   @Test
