@@ -17,6 +17,7 @@
   <modules>
     <module>ebb-api</module>
     <module>ebb-json</module>
+    <module>ebb-avro</module>
     <module>ebb-cluster</module>
     <module>ebb-simulation</module>
     <module>ebb-log</module>
@@ -47,6 +48,7 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- A cluster knows its pipeline by the jar's hash, so a rebuild must give the same bytes. -->
     <project.build.outputTimestamp>2027-01-01T00:00:00Z</project.build.outputTimestamp>
+    <avro.version>1.12.2</avro.version>
     <lint.mode>check</lint.mode>
   </properties>
 
@@ -65,6 +67,11 @@
         <version>4.2.21.Final</version>
         <type>pom</type>
         <scope>import</scope>
+      </dependency>
+      <dependency>
+        <groupId>org.apache.avro</groupId>
+        <artifactId>avro</artifactId>
+        <version>${avro.version}</version>
       </dependency>
       <dependency>
         <groupId>tools.jackson</groupId>

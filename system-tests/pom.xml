@@ -17,6 +17,12 @@
 
   <dependencies>
     <dependency>
+      <groupId>dev.ebb</groupId>
+      <artifactId>ebb-avro</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <!-- tools/release needs its jar. -->
       <groupId>dev.ebb</groupId>
       <artifactId>ebb-testkit</artifactId>

@@ -19,6 +19,7 @@ import dev.ebb.cluster.metadata.Member;
 import dev.ebb.deploy.PipelineVersions;
 import dev.ebb.runtime.operator.UserCode;
 import dev.ebb.state.engine.StateEngine;
+import dev.ebb.worker.external.ExternalValueCache;
 import dev.ebb.worker.format.Compression;
 import dev.ebb.worker.handoff.FlushTransport;
 import dev.ebb.worker.handoff.Handoffs;
@@ -229,6 +230,7 @@ public final class Worker implements AutoCloseable {
             loop,
             versions,
             environment.batchDecoder(),
+            new ExternalValueCache(loop, environment.objectStore(), !environment.isWarmUp()),
             groupCommit,
             scheduler,
             new BufferLimits(),

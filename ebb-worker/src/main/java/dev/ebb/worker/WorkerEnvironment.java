@@ -23,6 +23,7 @@ import java.util.function.Supplier;
  * @param systemLoop another loop than {@code loop}, which runs no user code
  * @param recordTimeout the longest call of user code
  * @param checkpointInterval the longest time between two checkpoint rounds
+ * @param isWarmUp whether the worker repeats a sample in private, and must call no outside service
  */
 public record WorkerEnvironment(
     EventLoop loop,
@@ -37,7 +38,8 @@ public record WorkerEnvironment(
     double relayThresholdScale,
     EventLoop systemLoop,
     Duration recordTimeout,
-    Duration checkpointInterval) {
+    Duration checkpointInterval,
+    boolean isWarmUp) {
   /** Bounds how long a task pins the shared log, and so how long a drain takes. */
   public static final Duration MAX_CHECKPOINT_INTERVAL = Duration.ofSeconds(10);
 }

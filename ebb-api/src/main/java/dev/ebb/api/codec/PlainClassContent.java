@@ -71,16 +71,13 @@ final class PlainClassContent implements ObjectCodec.Content {
 
   @Override
   public Object readContent(int kind, int objectIndex, Decoder decoder) {
-    BitSet addedIndexes =
-        kind == Schema.ObjectOf.CONVERTED_KIND
-            ? BitSet.valueOf(decoder.readBytes().toByteArray())
-            : null;
+    BitSet addedIndexes = ObjectHeaders.readAddedFields(kind, decoder);
     Object value = classFields.createInstance();
     ObjectTable.of(decoder).setObject(objectIndex, value);
     for (int index = 0; index < fields.size(); index++) {
       ClassFields.writeField(fields.get(index), value, codecs.get(index).decode(decoder));
     }
-    if (addedIndexes != null) {
+    if (!addedIndexes.isEmpty()) {
       addedIndexes.stream()
           .mapToObj(fields::get)
           .forEach(

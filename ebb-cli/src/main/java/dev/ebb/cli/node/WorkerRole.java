@@ -83,7 +83,8 @@ final class WorkerRole {
             /* relayThresholdScale= */ 1,
             systemLoop,
             taskOptions.getRecordTimeout(),
-            taskOptions.getCheckpointInterval());
+            taskOptions.getCheckpointInterval(),
+            /* isWarmUp= */ false);
   }
 
   WorkerEnvironment getEnvironment() {

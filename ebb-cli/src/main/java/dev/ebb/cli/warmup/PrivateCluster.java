@@ -151,7 +151,8 @@ final class PrivateCluster {
             /* relayThresholdScale= */ 1,
             /* systemLoop= */ loop,
             /* recordTimeout= */ Duration.ofMinutes(1),
-            WorkerEnvironment.MAX_CHECKPOINT_INTERVAL);
+            WorkerEnvironment.MAX_CHECKPOINT_INTERVAL,
+            /* isWarmUp= */ true);
     return new Node(
         incarnation,
         environment,

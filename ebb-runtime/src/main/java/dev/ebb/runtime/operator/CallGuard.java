@@ -166,6 +166,10 @@ public final class CallGuard {
     }
   }
 
+  @Nullable CallSite getSite() {
+    return site;
+  }
+
   boolean hasSkips() {
     return hasSkips;
   }

@@ -4,9 +4,11 @@ import dev.ebb.api.KeyType;
 import dev.ebb.api.Message;
 import dev.ebb.api.Pipeline;
 import dev.ebb.api.Stage;
+import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.api.compat.Revision;
+import dev.ebb.api.external.ExternalValue;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.runtime.eventtime.BatchSender;
 import dev.ebb.runtime.eventtime.BatchTimes;
@@ -27,6 +29,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
@@ -74,6 +77,7 @@ final class ChainContext {
   /** Null in a cluster that this release has created, and in a speculative run. */
   final @Nullable StateUpgrade upgrade;
 
+  ExternalValueSource externalValues = ExternalValueSource.DIRECT;
   IntFunction<@Nullable Topology> senderVersions = _ -> null;
 
   /** Gives a record of {@link HeldRecords} to its stage. */
@@ -93,6 +97,7 @@ final class ChainContext {
 
   final @Nullable KeyType<Object> keyType;
   private final @Nullable BatchKeys keys;
+  private final ExternalValue.Resolver resolver = this::resolveValue;
   private final Encoder scratch = new Encoder();
   private long watermarkRequestCount;
   private long inputParentPosition;
@@ -218,7 +223,17 @@ final class ChainContext {
 
   /** Runs {@code step} with the semantics of the release that first ran the current block. */
   <T> T callInBlockScope(Supplier<T> step) {
-    return topology.callInForm(() -> revision.call(step));
+    return topology.callInForm(() -> revision.call(() -> resolver.callInScope(step)));
+  }
+
+  /** Only a stage's own calls can be undone and repeated. */
+  private Optional<Bytes> resolveValue(ExternalValue value) {
+    if (!(guard.getSite() instanceof Operator operator) || operator instanceof CombineOperator) {
+      throw new IllegalStateException(
+          "a key selector or a combine cannot use a format that needs an external value; use it in"
+              + " a map");
+    }
+    return externalValues.findValue(value, timeMs);
   }
 
   Edge getEdge(int id) {

@@ -137,6 +137,10 @@ public final class ChainExecutor {
     chain.guard = guard;
   }
 
+  public void setExternalValues(ExternalValueSource source) {
+    chain.externalValues = source;
+  }
+
   /** Sets the source of the earlier versions that have sent handoffs. It may return null. */
   public void setSenderVersions(IntFunction<@Nullable Topology> senderVersions) {
     chain.senderVersions = senderVersions;

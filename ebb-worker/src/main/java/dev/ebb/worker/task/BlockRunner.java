@@ -5,6 +5,7 @@ import dev.ebb.runtime.operator.ChainExecutor;
 import dev.ebb.runtime.operator.ParsePrefix;
 import dev.ebb.state.StateUnavailableException;
 import dev.ebb.state.TaskStore;
+import dev.ebb.worker.external.TaskExternalValues;
 import dev.ebb.worker.format.Block;
 import dev.ebb.worker.format.Input;
 import dev.ebb.worker.input.BlockCompactor;
@@ -41,6 +42,7 @@ final class BlockRunner {
   private final Predicate<Block> hasExecutorVersion;
   private final ArrayDeque<Runnable> betweenBlocksActions = new ArrayDeque<>();
   private final ReplayBudget.Reservation reservation;
+  private final TaskExternalValues externalValues;
   private ChainExecutor executor;
   private Lookahead lookahead;
   private @Nullable BlockCompactor compactor;
@@ -69,12 +71,14 @@ final class BlockRunner {
     this.hasExecutorVersion = hasExecutorVersion;
     this.inbox = inbox;
     store = state.getStore();
+    externalValues = task.getExternalValues();
     reservation = services.limits().getReplayBudget().createReservation();
   }
 
   /** Call it between blocks. */
   void setExecutor(ChainExecutor replacement) {
     executor = replacement;
+    executor.setExternalValues(externalValues);
     executor.observeStages(task.getTracer()::onStageEnded);
     lookahead =
         new Lookahead(
@@ -249,7 +253,12 @@ final class BlockRunner {
 
   private void waitForReadsAfterLookahead() {
     if (!lookahead.hasWork()) {
-      waitForStore(lookahead::whenReadsComplete);
+      boolean isSuperseded =
+          executor.getTopology().getVersion() < services.versions().getLayout().version();
+      waitForStore(
+          action ->
+              externalValues.whenMissIsLoaded(
+                  isSuperseded, () -> lookahead.whenReadsComplete(action)));
     }
   }
 

@@ -103,8 +103,8 @@ public final class KeyComparison {
       jobs.add(
           new Job(
               task,
-              new KeyTracer(task, block, current, services.batchDecoder()),
-              new KeyTracer(task, block, next, services.batchDecoder())));
+              new KeyTracer(task, block, current, services),
+              new KeyTracer(task, block, next, services)));
     }
   }
 

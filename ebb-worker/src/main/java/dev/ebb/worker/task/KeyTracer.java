@@ -6,7 +6,6 @@ import dev.ebb.runtime.keyed.TaskState;
 import dev.ebb.runtime.operator.ChainExecutor;
 import dev.ebb.worker.format.Block;
 import dev.ebb.worker.input.BlockReader;
-import dev.ebb.worker.topic.BatchDecoder;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -20,12 +19,13 @@ final class KeyTracer {
   private final BlockReader reader;
   private Map<Integer, Set<String>> keysByLink = new TreeMap<>();
 
-  KeyTracer(Task task, Block block, Topology topology, BatchDecoder batchDecoder) {
+  KeyTracer(Task task, Block block, Topology topology, TaskServices services) {
     this.topology = topology;
-    reader = new BlockReader(block, batchDecoder);
+    reader = new BlockReader(block, services.batchDecoder());
     TaskState state = task.createStateView();
     state.enableStackProbe();
     executor = ChainExecutor.createSpeculative(task.getId(), topology, state);
+    executor.setExternalValues(services.externalValues());
     executor.observeKeys(this::addKey);
     executor.beginBlock(block.number(), block.timeMs());
   }

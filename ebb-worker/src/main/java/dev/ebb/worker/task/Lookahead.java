@@ -106,6 +106,7 @@ final class Lookahead {
     if (executor == null) {
       executor = ChainExecutor.createSpeculative(task, topology, state);
       executor.setCallGuard(callGuard);
+      executor.setExternalValues(services.externalValues());
     }
     if (executor.drain(shouldYield)) {
       BlockReader reader = blocks.getFirst();

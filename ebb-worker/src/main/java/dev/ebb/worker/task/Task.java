@@ -11,6 +11,7 @@ import dev.ebb.runtime.operator.ChainExecutor;
 import dev.ebb.state.TaskStore;
 import dev.ebb.state.UploadBacklog;
 import dev.ebb.worker.changelog.ChangelogRecorder;
+import dev.ebb.worker.external.TaskExternalValues;
 import dev.ebb.worker.format.Block;
 import dev.ebb.worker.format.Input;
 import dev.ebb.worker.format.LogRecord;
@@ -51,6 +52,7 @@ public final class Task {
   private final TableFlusher tableFlusher;
   private final Ingress ingress;
   private final CallGuard callGuard;
+  private final TaskExternalValues externalValues;
   private final Replay replay;
   private final ExecutorBinding binding;
   private final TaskExecution execution;
@@ -90,6 +92,7 @@ public final class Task {
     tableFlusher = new TableFlusher(this, services, inbox, outbox);
     ingress = new Ingress(this, services, positions, inbox, outbox, stalls);
     callGuard = new CallGuard(services.loop()::runOnLargeStack);
+    externalValues = services.externalValues().createTaskView();
     binding =
         new ExecutorBinding(id, services, state, callGuard, effects, snapshot.combineBuffers());
 
@@ -112,6 +115,10 @@ public final class Task {
 
   public CallGuard getCallGuard() {
     return callGuard;
+  }
+
+  TaskExternalValues getExternalValues() {
+    return externalValues;
   }
 
   public ChangelogRecorder getChangelogRecorder() {
@@ -385,7 +392,7 @@ public final class Task {
     }
     return isRunning() && isAwaitingUploads()
         ? "its input is throttled until the object store has caught up"
-        : lifecycle.getStopReason();
+        : externalValues.describeWait().orElseGet(lifecycle::getStopReason);
   }
 
   private boolean needsEmptyBlock(long taskTimeMs) {

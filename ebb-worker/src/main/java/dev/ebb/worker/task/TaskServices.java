@@ -2,6 +2,7 @@ package dev.ebb.worker.task;
 
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.deploy.PipelineVersions;
+import dev.ebb.worker.external.ExternalValueCache;
 import dev.ebb.worker.output.Channel;
 import dev.ebb.worker.topic.BatchDecoder;
 import dev.ebb.worker.trace.Tracer;
@@ -21,6 +22,7 @@ public record TaskServices(
     EventLoop loop,
     PipelineVersions versions,
     BatchDecoder batchDecoder,
+    ExternalValueCache externalValues,
     GroupCommit groupCommit,
     TaskScheduler scheduler,
     BufferLimits limits,

@@ -53,7 +53,7 @@ class InboundMigrationTest {
     var worker =
         new WorkerServices(
             new TaskServices(
-                loop, null, null, null, null, null, null, null, null, null, null, null),
+                loop, null, null, null, null, null, null, null, null, null, null, null, null),
             network,
             null,
             new BackgroundScheduler(loop),

@@ -257,7 +257,8 @@ public final class SimulatedNode {
         cluster.getConfig().relayThresholdScale(),
         replicaLoop,
         RECORD_TIMEOUT,
-        WorkerEnvironment.MAX_CHECKPOINT_INTERVAL);
+        WorkerEnvironment.MAX_CHECKPOINT_INTERVAL,
+        /* isWarmUp= */ false);
   }
 
   private NodeDescriptor createDescriptor(Incarnation incarnation) {

@@ -1,0 +1,80 @@
+package dev.ebb.avro;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.avro.Schema;
+import org.apache.avro.generic.GenericData;
+import org.apache.avro.generic.GenericDatumWriter;
+import org.apache.avro.generic.GenericRecord;
+import org.apache.avro.io.DatumReader;
+import org.apache.avro.io.DatumWriter;
+import org.apache.avro.specific.SpecificData;
+import org.apache.avro.specific.SpecificRecord;
+import org.apache.avro.util.ClassSecurityValidator;
+
+/** A pipeline's own schema, and the objects that represent it. */
+record DataType<T>(Schema schema, GenericData model) {
+  static <T extends SpecificRecord> DataType<T> ofClass(Class<T> type) {
+    SpecificData model = SpecificData.getForClass(type);
+    Schema schema = model.getSchema(type);
+    trustClasses(schema);
+    return new DataType<>(schema, model);
+  }
+
+  static DataType<GenericRecord> ofSchema(Schema schema) {
+    if (schema.getType() != Schema.Type.RECORD) {
+      throw new IllegalArgumentException("the schema must be a record, but is " + schema.getType());
+    }
+    return new DataType<>(schema, GenericData.get());
+  }
+
+  @SuppressWarnings("unchecked") // The model's methods have raw types.
+  DatumReader<T> createReader(Schema writerSchema) {
+    return model.createDatumReader(writerSchema, schema);
+  }
+
+  DatumWriter<T> createWriter() {
+    return new GenericDatumWriter<>(schema, model) {
+      @Override
+      protected Iterable<Map.Entry<Object, Object>> getMapEntries(Object map) {
+        return sortEntries(super.getMapEntries(map));
+      }
+    };
+  }
+
+  /** Gives equal maps equal bytes. */
+  static <E extends Map.Entry<?, ?>> List<E> sortEntries(Iterable<E> entries) {
+    var sorted = new ArrayList<E>();
+    entries.forEach(sorted::add);
+    sorted.sort(Comparator.comparing(entry -> entry.getKey().toString()));
+    return sorted;
+  }
+
+  /** Avro instantiates only trusted classes. Those that a writer's schema names stay untrusted. */
+  private static synchronized void trustClasses(Schema schema) {
+    var names = new HashSet<String>();
+    collectClassNames(schema, names);
+    ClassSecurityValidator.setGlobal(
+        ClassSecurityValidator.composite(
+            ClassSecurityValidator.getGlobal(), type -> names.contains(type.getName())));
+  }
+
+  private static void collectClassNames(Schema schema, Set<String> names) {
+    switch (schema.getType()) {
+      case RECORD -> {
+        if (names.add(SpecificData.getClassName(schema))) {
+          schema.getFields().forEach(field -> collectClassNames(field.schema(), names));
+        }
+      }
+      case ENUM, FIXED -> names.add(SpecificData.getClassName(schema));
+      case ARRAY -> collectClassNames(schema.getElementType(), names);
+      case MAP -> collectClassNames(schema.getValueType(), names);
+      case UNION -> schema.getTypes().forEach(type -> collectClassNames(type, names));
+      default -> {}
+    }
+  }
+}

@@ -1,0 +1,97 @@
+package dev.ebb.avro;
+
+import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.net.HttpURLConnection;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Base64;
+import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Sends a registry's requests. They are rare, so each has a client of its own. */
+record RegistryClient(URI url, @Nullable Path credentialsFile) {
+  static final ObjectMapper MAPPER = new ObjectMapper();
+
+  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+  private static final String CONTENT_TYPE = "application/vnd.schemaregistry.v1+json";
+  private static final int MAX_RESPONSE_BYTES = 16 << 20;
+
+  /** Posts {@code body} unless it is null. Returns a result, or one of the expected errors. */
+  JsonNode sendRequest(String path, @Nullable JsonNode body, Set<Integer> expectedErrorCodes)
+      throws IOException {
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder(URI.create(url + path)).header("Accept", CONTENT_TYPE);
+    if (credentialsFile != null) {
+      request.header("Authorization", "Basic " + readCredentials(credentialsFile));
+    }
+    if (body != null) {
+      request
+          .header("Content-Type", CONTENT_TYPE)
+          .POST(HttpRequest.BodyPublishers.ofString(body.toString()));
+    }
+    HttpResponse<String> response = waitForResponse(request.build());
+    JsonNode content = parseContent(response.body());
+    if (response.statusCode() == HttpURLConnection.HTTP_OK
+        ? content.isObject()
+        : expectedErrorCodes.contains(content.path("error_code").asInt())) {
+      return content;
+    }
+    throw new IOException(
+        "%s%s has answered with status %d: %s"
+            .formatted(
+                url,
+                path,
+                response.statusCode(),
+                content.path("message").asText("no registry's response")));
+  }
+
+  private static HttpResponse<String> waitForResponse(HttpRequest request) throws IOException {
+    HttpClient client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    try {
+      return client
+          .sendAsync(
+              request,
+              HttpResponse.BodyHandlers.limiting(
+                  HttpResponse.BodyHandlers.ofString(), MAX_RESPONSE_BYTES))
+          .orTimeout(TIMEOUT.toSeconds(), TimeUnit.SECONDS)
+          .get();
+    } catch (ExecutionException failure) {
+      throw new IOException(request.uri() + " has not answered: " + failure.getCause(), failure);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException();
+    } finally {
+      client.shutdownNow();
+    }
+  }
+
+  private static JsonNode parseContent(String text) {
+    try {
+      return MAPPER.readTree(text);
+    } catch (JacksonException _) {
+      return MissingNode.getInstance();
+    }
+  }
+
+  private static String readCredentials(Path file) throws IOException {
+    try {
+      String text = Files.readString(file).replace("\uFEFF", "").strip();
+      return Base64.getEncoder().encodeToString(text.getBytes(StandardCharsets.UTF_8));
+    } catch (IOException failure) {
+      throw new IOException("cannot read the registry's credentials: " + failure, failure);
+    }
+  }
+}

@@ -1,0 +1,120 @@
+package dev.ebb.avro;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.external.ExternalValue;
+import java.io.IOException;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.apache.avro.Schema;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A schema registry with Confluent's REST API. Creating one makes no request. */
+public final class SchemaRegistry {
+  static final int SCHEMA_NOT_FOUND = 40403;
+
+  private static final Logger LOG = LoggerFactory.getLogger(SchemaRegistry.class);
+
+  /** The schema is incompatible with the subject's, or invalid. */
+  private static final Set<Integer> REFUSALS = Set.of(409, 40901, 42201);
+
+  private final RegistryClient client;
+
+  private SchemaRegistry(RegistryClient client) {
+    this.client = client;
+  }
+
+  /** Returns the registry at {@code url}, such as {@code https://registry:8081}. */
+  public static SchemaRegistry at(String url) {
+    return new SchemaRegistry(new RegistryClient(parseUrl(url), null));
+  }
+
+  /** Returns this registry with the {@code USER:PASSWORD} that {@code file} holds on each node. */
+  public SchemaRegistry withCredentialsFile(Path file) {
+    return new SchemaRegistry(new RegistryClient(client.url(), file));
+  }
+
+  /** The value has the schema and those that it refers to, one per line and the schema last. */
+  ExternalValue lookUpSchema(int id) {
+    String path = "/schemas/ids/" + id;
+    return new ExternalValue(client.url() + path) {
+      @Override
+      public Optional<Bytes> fetch() throws IOException {
+        if (id < 0) {
+          return Optional.empty();
+        }
+        JsonNode found = client.sendRequest(path, null, Set.of(SCHEMA_NOT_FOUND));
+        if (found.has("error_code") || !found.path("schemaType").asText("AVRO").equals("AVRO")) {
+          return Optional.empty();
+        }
+        var lines = new LinkedHashSet<String>();
+        collectSchemas(found, lines);
+        return Optional.of(Bytes.wrap(String.join("\n", lines).getBytes(StandardCharsets.UTF_8)));
+      }
+    };
+  }
+
+  /** The value is the schema's id, as a message has it. */
+  ExternalValue registerSchema(String subject, Schema schema) {
+    String path = getVersionsPath(subject);
+    JsonNode request = RegistryClient.MAPPER.createObjectNode().put("schema", schema.toString());
+    return new ExternalValue(client.url() + path + " " + schema) {
+      @Override
+      public Optional<Bytes> fetch() throws IOException {
+        JsonNode response = client.sendRequest(path, request, REFUSALS);
+        if (response.has("error_code")) {
+          LOG.warn("The registry refuses a schema for subject '{}': {}", subject, response);
+          return Optional.empty();
+        }
+        if (!response.path("id").isInt()) {
+          throw new IOException(client.url() + path + " has answered without an id");
+        }
+        return Optional.of(
+            Bytes.wrap(
+                ByteBuffer.allocate(Integer.BYTES).putInt(response.get("id").asInt()).array()));
+      }
+    };
+  }
+
+  private void collectSchemas(JsonNode found, Set<String> lines) throws IOException {
+    if (!found.path("schema").isTextual()) {
+      throw new IOException(client.url() + " has answered without a schema");
+    }
+    for (JsonNode reference : found.path("references")) {
+      String path =
+          "%s/%d?deleted=true"
+              .formatted(
+                  getVersionsPath(reference.path("subject").asText()),
+                  reference.path("version").asInt());
+      collectSchemas(client.sendRequest(path, null, Set.of()), lines);
+    }
+    lines.add(RegistryClient.MAPPER.readTree(found.get("schema").asText()).toString());
+  }
+
+  private static String getVersionsPath(String subject) {
+    String encoded = URLEncoder.encode(subject, StandardCharsets.UTF_8).replace("+", "%20");
+    return "/subjects/" + encoded + "/versions";
+  }
+
+  private static URI parseUrl(String text) {
+    URI url = URI.create(text.strip().replaceAll("/+$", ""));
+    if (url.getUserInfo() != null) {
+      throw new IllegalArgumentException(
+          "the registry's URL is stored and displayed, so give its password with"
+              + " withCredentialsFile");
+    }
+    if (url.getHost() == null || !List.of("http", "https").contains(url.getScheme())) {
+      throw new IllegalArgumentException(
+          "the registry's URL must be like https://HOST:PORT, but is '" + text + "'");
+    }
+    return url;
+  }
+}

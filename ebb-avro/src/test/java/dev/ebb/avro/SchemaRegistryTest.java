@@ -1,0 +1,116 @@
+package dev.ebb.avro;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import dev.ebb.api.Format;
+import dev.ebb.api.Message;
+import dev.ebb.api.codec.Bytes;
+import dev.ebb.avro.generated.Order;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.avro.Schema;
+import org.apache.avro.SchemaBuilder;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The responses follow the registry's API reference. No real registry has been tested. */
+class SchemaRegistryTest {
+  private final Map<String, String> bodiesByUri = new ConcurrentHashMap<>();
+  private final HttpServer server =
+      HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0, "/", this::answerRequest);
+  private final SchemaRegistry registry =
+      SchemaRegistry.at("http://127.0.0.1:" + server.getAddress().getPort() + "/");
+  private volatile int statusCode = 200;
+  private volatile String authorization;
+
+  SchemaRegistryTest() throws IOException {
+    server.start();
+  }
+
+  @AfterEach
+  void stopServer() {
+    server.stop(0);
+  }
+
+  @Test
+  void followsReferencesWithCredentials(@TempDir Path directory) throws IOException {
+    bodiesByUri.put(
+        "/schemas/ids/7",
+        """
+        {"schema": "{\\"type\\":\\"record\\",\\"name\\":\\"Outer\\",\\n\\"fields\\":[{\\"name\\":\\"unit\\",\\"type\\":\\"Unit\\"}]}",
+         "references": [{"name": "Unit", "subject": "unit/a b", "version": 2}]}\
+        """);
+    bodiesByUri.put(
+        "/subjects/unit%2Fa%20b/versions/2?deleted=true",
+        """
+        {"schema": "{\\"type\\":\\"enum\\",\\"name\\":\\"Unit\\",\\"symbols\\":[\\"KM\\",\\"MI\\"]}"}\
+        """);
+    Path file = Files.writeString(directory.resolve("user"), "\uFEFFada:secret\r\n");
+    Schema reader =
+        SchemaBuilder.record("Outer")
+            .fields()
+            .name("unit")
+            .type()
+            .enumeration("Unit")
+            .symbols("MI", "KM")
+            .noDefault()
+            .endRecord();
+
+    var message = new Message(null, Bytes.wrap(new byte[] {0, 0, 0, 0, 7, 2}));
+    assertThat(Avro.createFormat(reader, registry.withCredentialsFile(file)).readValue(message))
+        .hasToString("{\"unit\": \"MI\"}");
+    assertThat(authorization).isEqualTo("Basic YWRhOnNlY3JldA==");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "404|<html>not here</html>",
+        "404|{\"error_code\": 404}",
+        "401|{\"error_code\": 401, \"message\": \"Unauthorized\"}",
+        "500|{\"error_code\": 50001}",
+        "200|{}"
+      })
+  void takesNoOtherFailureForAbsence(int status, String body) {
+    statusCode = status;
+    bodiesByUri.put("/schemas/ids/7", body);
+    assertThatThrownBy(registry.lookUpSchema(7)::fetch).isInstanceOf(IOException.class);
+  }
+
+  @Test
+  void failsWritesOfIncompatibleSchema() {
+    statusCode = 409;
+    bodiesByUri.put("/subjects/orders-value/versions", "{\"error_code\": 409}");
+    Format<Order> format = Avro.createFormat(Order.class, registry, "orders-value");
+    Order order = Order.newBuilder().setId("a").setQuantity(1).build();
+    assertThatThrownBy(() -> format.toMessage(order)).hasMessageContaining("has not accepted");
+  }
+
+  @Test
+  void refusesPasswordInUrl() {
+    assertThatThrownBy(() -> SchemaRegistry.at("http://ada:secret@127.0.0.1"))
+        .hasMessageContaining("withCredentialsFile")
+        .hasMessageNotContaining("secret");
+  }
+
+  private void answerRequest(HttpExchange exchange) throws IOException {
+    try (exchange) {
+      authorization = exchange.getRequestHeaders().getFirst("Authorization");
+      exchange.sendResponseHeaders(statusCode, 0);
+      String body = bodiesByUri.getOrDefault(exchange.getRequestURI().toString(), "");
+      exchange.getResponseBody().write(body.getBytes(StandardCharsets.UTF_8));
+    }
+  }
+}

@@ -1,0 +1,71 @@
+package dev.ebb.worker.external;
+
+import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.external.ExternalValue;
+import dev.ebb.cluster.io.EventLoop;
+import dev.ebb.cluster.io.ObjectStore;
+import dev.ebb.runtime.operator.ExternalValueSource;
+import dev.ebb.state.StateUnavailableException;
+import dev.ebb.worker.external.ExternalValueStore.Entry;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** The external values that a worker has read. Its tasks share one request per key. */
+public final class ExternalValueCache implements ExternalValueSource {
+  /** Malformed records can name any number of absent values. */
+  private static final int MAX_ENTRY_COUNT = 10_000;
+
+  private final EventLoop loop;
+  private final ExternalValueStore store;
+  private final Map<String, Entry> entriesByKey = new ConcurrentHashMap<>();
+  private final Map<String, CompletableFuture<Entry>> loadsByKey = new HashMap<>();
+
+  /** Unless {@code mayFetch}, it calls no service, and a value that is not stored is absent. */
+  public ExternalValueCache(EventLoop loop, ObjectStore objects, boolean mayFetch) {
+    this.loop = loop;
+    store = new ExternalValueStore(objects, mayFetch);
+  }
+
+  public TaskExternalValues createTaskView() {
+    return new TaskExternalValues(loop, this);
+  }
+
+  /** Starts no load, which suits speculative calls. Any thread may call it. */
+  @Override
+  public Optional<Bytes> findValue(ExternalValue value, long timeMs) {
+    Entry entry = getEntry(value);
+    if (!entry.decidesTime(timeMs)) {
+      throw StateUnavailableException.READS_PENDING;
+    }
+    return entry.findValue(timeMs);
+  }
+
+  Entry getEntry(ExternalValue value) {
+    return entriesByKey.getOrDefault(value.getKey(), Entry.UNDECIDED);
+  }
+
+  /** A load that was already running may not decide {@code timeMs}. */
+  CompletableFuture<Entry> loadEntry(ExternalValue value, long timeMs, boolean isAbandoned) {
+    CompletableFuture<Entry> running = loadsByKey.get(value.getKey());
+    if (running != null) {
+      return running;
+    }
+    CompletableFuture<Entry> load =
+        loop.offload(
+            () -> {
+              Entry entry = store.decideEntry(value, timeMs, isAbandoned);
+              if (entriesByKey.size() >= MAX_ENTRY_COUNT) {
+                entriesByKey.values().removeIf(each -> each.value() == null);
+              }
+              entriesByKey.put(value.getKey(), entry);
+              return entry;
+            });
+    loadsByKey.put(value.getKey(), load);
+    loop.whenComplete(
+        load, _ -> loadsByKey.remove(value.getKey()), _ -> loadsByKey.remove(value.getKey()));
+    return load;
+  }
+}
