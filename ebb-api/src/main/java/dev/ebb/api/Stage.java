@@ -37,6 +37,9 @@ public record Stage(
   /** The function of a {@link KeyedProcess} that may aggregate windows. */
   public interface WindowProvider {
     @Nullable Windows windows();
+
+    /** Continues after the timer at {@code endMs} has failed, and its call has been undone. */
+    void skipWindow(long endMs, KeyedContext<?, ?> context);
   }
 
   /** The function of a {@link KeyedProcess} that may be a {@link KeyedStream#join}. */

@@ -1,6 +1,8 @@
 package dev.ebb.api;
 
+import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.api.state.MapState;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
@@ -8,8 +10,9 @@ import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps an aggregate and a timer for each open window. A record counts in all of its windows or, if
- * one of them may have closed, in none. So the results are exact for the records that are not late.
+ * Keeps an aggregate for each open session or {@linkplain SlidingPanes pane}. A record counts in
+ * all of its windows or, if one of them may have closed, in none. So the results are exact for the
+ * records that are not late.
  */
 record WindowFunction<K, T, A>(
     Windows windows,
@@ -50,29 +53,65 @@ record WindowFunction<K, T, A>(
                 .filter(open -> open.endMs() == endMs)
                 .findAny()
                 .orElseThrow();
-    context.emit(
-        new WindowResult<>(context.getKey(), window, Objects.requireNonNull(state.get(window))));
-    state.remove(window);
+    // A sliding window has an aggregate of its own only from an earlier release.
+    A total = state.get(window);
+    if (total != null) {
+      state.remove(window);
+    }
+    SlidingPanes<A> sliding = findPanes(context);
+    if (sliding != null) {
+      List<Window> panes = sliding.listPanes(window);
+      for (Window pane : panes) {
+        A part = Objects.requireNonNull(state.get(pane));
+        total = total == null ? part : merger.apply(total, part);
+      }
+      sliding.closeWindow(window, panes, /* hasFailed= */ false);
+    }
+    context.emit(new WindowResult<>(context.getKey(), window, Objects.requireNonNull(total)));
+  }
+
+  @Override
+  public void skipWindow(long endMs, KeyedContext<?, ?> context) {
+    SlidingPanes<A> sliding = findPanes(context);
+    if (sliding != null) {
+      var window = new Window(endMs - sliding.windows().sizeMs(), endMs);
+      sliding.closeWindow(window, sliding.listPanes(window), /* hasFailed= */ true);
+    }
+  }
+
+  /** Returns null if each window is its own pane. */
+  private @Nullable SlidingPanes<A> findPanes(KeyedContext<?, ?> context) {
+    return windows instanceof Windows.Sliding sliding
+            && sliding.sizeMs() > sliding.slideMs()
+            && !ReplayRules.UNSHARED_WINDOWS.isActive()
+        ? new SlidingPanes<>(sliding, context.getState(aggregates), context)
+        : null;
   }
 
   private void addToSlidingWindows(
       T record, long timeMs, Windows.Sliding sliding, KeyedContext<K, ?> context) {
-    long sizeMs = sliding.sizeMs();
-    long slideMs = sliding.slideMs();
-    long firstStartMs = (Math.floorDiv(timeMs - sizeMs, slideMs) + 1) * slideMs;
-    if (firstStartMs + sizeMs <= context.getWatermarkMs()) {
+    long firstEndMs = SlidingPanes.getFirstEndMs(sliding, timeMs);
+    if (firstEndMs <= context.getWatermarkMs()) {
       rejectLateRecord(record, timeMs, context);
       return;
     }
     MapState<Window, A> state = context.getState(aggregates);
     A added = mapper.apply(record);
-    for (long startMs = firstStartMs; startMs <= timeMs; startMs += slideMs) {
-      var window = new Window(startMs, startMs + sizeMs);
-      A previous = state.get(window);
-      state.put(window, previous == null ? added : merger.apply(previous, added));
-      if (previous == null) {
-        context.setTimer(window.endMs());
-      }
+    if (!ReplayRules.UNSHARED_WINDOWS.isActive()) {
+      addToAggregate(state, SlidingPanes.getPane(sliding, timeMs), added, firstEndMs, context);
+      return;
+    }
+    for (long endMs = firstEndMs; endMs - sliding.sizeMs() <= timeMs; endMs += sliding.slideMs()) {
+      addToAggregate(state, new Window(endMs - sliding.sizeMs(), endMs), added, endMs, context);
+    }
+  }
+
+  private void addToAggregate(
+      MapState<Window, A> state, Window key, A added, long timerMs, KeyedContext<K, ?> context) {
+    A previous = state.get(key);
+    state.put(key, previous == null ? added : merger.apply(previous, added));
+    if (previous == null) {
+      context.setTimer(timerMs);
     }
   }
 

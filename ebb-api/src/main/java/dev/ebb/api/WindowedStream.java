@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A keyed stream that is divided into windows, before {@link #aggregate} adds its stage. */
 public final class WindowedStream<K, T> {
-  /** Each record costs a write for each of its windows. */
+  /** Each window merges that many panes, and a single record gives that many results. */
   private static final int MAX_WINDOWS_PER_RECORD = 1000;
 
   private final KeyedStream<K, T> stream;

@@ -141,6 +141,13 @@ final class CheckedStages {
     }
 
     @Override
+    public void skipWindow(long endMs, KeyedContext<?, ?> context) {
+      if (function instanceof Stage.WindowProvider provider) {
+        provider.skipWindow(endMs, context);
+      }
+    }
+
+    @Override
     public void process(Object record, KeyedContext<Object, Object> context) {
       runWithoutModification(stage, record, () -> function.process(record, wrapContext(context)));
     }

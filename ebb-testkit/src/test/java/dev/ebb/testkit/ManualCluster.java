@@ -4,6 +4,7 @@ import dev.ebb.api.Format;
 import dev.ebb.api.Message;
 import dev.ebb.api.Pipeline;
 import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.TaskId;
@@ -97,6 +98,11 @@ final class ManualCluster {
     tasks.get(task).runBlock(texts, List.of());
   }
 
+  /** Gives each task its dead letters, in a block of their own. */
+  void replayDeadLetters() {
+    tasks.values().forEach(Task::replayDeadLetters);
+  }
+
   /** Runs blocks until no task that is not paused has anything to do at the current time. */
   void runUntilIdle() {
     boolean hasRunBlock;
@@ -147,6 +153,16 @@ final class ManualCluster {
     return tasks.values().stream().mapToInt(task -> task.store.getEntryCount()).sum();
   }
 
+  /** Returns the names of the tables that have an entry in any task. */
+  Set<String> listUsedTables() {
+    var names = new HashSet<String>();
+    for (Task task : tasks.values()) {
+      task.store.forEachCommitted(
+          (key, _) -> names.add(task.state.getTableName((int) new Decoder(key).readVarLong())));
+    }
+    return names;
+  }
+
   private Topology defineVersion(Consumer<Pipeline> definition, Layout previous) {
     var pipeline = new Pipeline();
     definition.accept(pipeline);
@@ -175,6 +191,7 @@ final class ManualCluster {
   private final class Task implements ChainOutput {
     final TaskId id;
     final List<Handoff> inbox = new ArrayList<>();
+    final List<Message> deadLetters = new ArrayList<>();
     InMemoryTaskStore store = new InMemoryTaskStore();
     TaskState state = new TaskState(store, List.of(), Map.of());
     ChainExecutor executor;
@@ -193,6 +210,15 @@ final class ManualCluster {
     void restart() {
       state = state.createDetachedView();
       executor = new ChainExecutor(id, topology, state, this, executor.takeSnapshot());
+    }
+
+    void replayDeadLetters() {
+      executor.beginBlock(nextBlockNumber++, timeMs);
+      drainExecutor();
+      executor.offerDeadLetters(List.copyOf(deadLetters));
+      deadLetters.clear();
+      drainExecutor();
+      executor.finishBlock();
     }
 
     /** Like a worker, it finishes earlier work before it admits inputs. */
@@ -248,6 +274,7 @@ final class ManualCluster {
           });
       BlockChangelog effects =
           recorder.finishBlock(ChangelogSeries.LARGE_BLOCK, executor::takeSnapshot);
+      long expiryTime = store.getExpiryTime();
       store = checkpointStore;
       state = checkpointState;
       if (effects == null) {
@@ -255,6 +282,7 @@ final class ManualCluster {
         return null;
       }
       changelogReplayCount++;
+      store.advanceExpiryTime(expiryTime); // The next block would, but the entry count cannot wait.
       return ChangelogReplayer.applyChangelog(effects, store, this, buffers);
     }
 
@@ -285,6 +313,9 @@ final class ManualCluster {
     public void appendMessage(String topic, long timestampMs, Encoder encoded) {
       countRecord(encoded);
       Message message = Message.CODEC.fromByteArray(encoded.toByteArray());
+      if (topic.equals(Pipeline.DEAD_LETTER_TOPIC)) {
+        deadLetters.add(message);
+      }
       Bytes text = topic.equals(Pipeline.DEAD_LETTER_TOPIC) ? message.key() : message.value();
       getTexts(topic).add(text == null ? "" : text.decodeUtf8().stripTrailing());
     }

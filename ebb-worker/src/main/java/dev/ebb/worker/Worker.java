@@ -167,7 +167,8 @@ public final class Worker implements AutoCloseable {
   }
 
   public StateReader getStateReader() {
-    return new StateReader(services.taskServices().versions(), table, readBarrier);
+    return new StateReader(
+        services.taskServices().loop(), services.taskServices().versions(), table, readBarrier);
   }
 
   @Override

@@ -87,6 +87,12 @@ public enum ReplayRules {
   /** A deadline may lack its wakeup, and outlives its removed entry. */
   UNREPAIRED_DEADLINES(Revision.V2),
 
+  /** Each entry is deleted at its deadline, and each mapping has an entry and a slot. */
+  QUEUED_EXPIRY(Revision.V3),
+
+  /** A record is merged into each of its sliding windows, and not into one pane. */
+  UNSHARED_WINDOWS(Revision.V3),
+
   // Timers
 
   /** Overdue timers do not fire between batches. */
@@ -97,6 +103,9 @@ public enum ReplayRules {
 
   /** Event-time timers are never postponed, and do not hold back the output watermark. */
   UNPOSTPONED_TIMERS(Revision.V2),
+
+  /** The later stages run after each 256 bytes of wakeups. */
+  SMALL_TIMER_BATCHES(Revision.V3),
 
   // Event time
 

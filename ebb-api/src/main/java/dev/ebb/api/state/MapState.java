@@ -5,7 +5,10 @@ import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A map for each key. Entries are stored separately, so an operation's cost ignores the size. */
+/**
+ * A map for each key. Mappings are stored in small buckets, so an operation's cost ignores the
+ * size.
+ */
 public interface MapState<M, V> {
   /** Declares a map. */
   record Descriptor<M, V>(

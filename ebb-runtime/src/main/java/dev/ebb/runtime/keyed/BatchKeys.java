@@ -7,8 +7,10 @@ import dev.ebb.state.KeyBatch;
 import dev.ebb.state.KeyList;
 import dev.ebb.state.StateUnavailableException;
 import dev.ebb.state.TaskStore;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -50,6 +52,8 @@ public final class BatchKeys {
   private int previousSize;
   private int currentIndex;
   private long transactionNumber;
+  private long mapOperationCount;
+  private final List<Runnable> rollbackListeners = new ArrayList<>();
 
   /** By table: the elements that were read in the transaction of {@link #countedTransactions}. */
   private int[] elementReadCounts = {};
@@ -84,6 +88,7 @@ public final class BatchKeys {
   /** Makes a key current. */
   public void select(int index) {
     currentIndex = index;
+    mapOperationCount++;
   }
 
   public Object getCurrent() {
@@ -113,6 +118,7 @@ public final class BatchKeys {
 
   /** Like {@link TaskStore#rollback}, for a transaction that may have used a key's values. */
   public void rollback() {
+    rollbackListeners.forEach(Runnable::run);
     transactionNumber++;
     state.getStore().rollback();
   }
@@ -130,6 +136,21 @@ public final class BatchKeys {
   /** Returns the count of the current transaction. */
   int getElementReadCount(int table) {
     return countedTransactions[table] == transactionNumber ? elementReadCounts[table] : 0;
+  }
+
+  /** Changes with each commit and rollback. */
+  long getTransactionNumber() {
+    return transactionNumber;
+  }
+
+  /** Returns a new number, by which a map sees whether another map or key has been used. */
+  long countMapOperation() {
+    return ++mapOperationCount;
+  }
+
+  /** Runs {@code listener} at the start of each rollback. */
+  void addRollbackListener(Runnable listener) {
+    rollbackListeners.add(listener);
   }
 
   KeyForm getForm() {

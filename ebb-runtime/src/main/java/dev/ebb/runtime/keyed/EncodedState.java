@@ -76,11 +76,11 @@ public final class EncodedState {
   }
 
   public IndexedMap<Bytes, Bytes> openMap(String tableName) {
-    return new StoredMap<>(openTable(tableName), REMAINING_BYTES, REMAINING_BYTES);
+    return new SlottedMap<>(openTable(tableName), REMAINING_BYTES, REMAINING_BYTES);
   }
 
   public StoredList<Bytes> openList(String tableName) {
-    return new StoredList<>(openTable(tableName), REMAINING_BYTES);
+    return new StoredList<>(openTable(tableName), REMAINING_BYTES, null);
   }
 
   public BlobState<Bytes> openBlobs(String tableName) {

@@ -135,7 +135,14 @@ public final class EntryResharder {
         return tryMoveKeyedEntry(
             table, decoder, ValueRows.renumberColumns(value, newTableNumbers), hashFinder);
       }
-      case "value", "map", "list", "blob", "ttl", "timers-value", "timer-overflow" -> {
+      case "value",
+          "map",
+          "list",
+          "blob",
+          "ttl",
+          "timers-value",
+          "timer-overflow",
+          "timer-pages" -> {
         return tryMoveKeyedEntry(table, decoder, value, hashFinder);
       }
       case "timer-buckets" -> {
@@ -179,8 +186,8 @@ public final class EntryResharder {
           chunk.array(),
           chunk.offset() + keyStart,
           chunk.length() - decoder.getRemaining() - keyStart);
-      if (StateExpiry.isExpiryQueue(queueName)) {
-        StateExpiry.copyWakeupEntry(decoder, encoded, newTableNumbers);
+      if (QueuedExpiry.isExpiryQueue(queueName)) {
+        QueuedExpiry.copyWakeupEntry(decoder, encoded, newTableNumbers);
       } else {
         StageTimers.OVERFLOW_TIME_CODEC.encode(
             StageTimers.OVERFLOW_TIME_CODEC.decode(decoder), encoded);
@@ -197,6 +204,10 @@ public final class EntryResharder {
   }
 
   private static String getKind(String tableName) {
-    return tableName.split("/", 2)[0];
+    String kind = tableName.split("/", 2)[0];
+    // An entry moves with its deadline.
+    return kind.startsWith(StateExpiry.TABLE_PREFIX)
+        ? kind.substring(StateExpiry.TABLE_PREFIX.length())
+        : kind;
   }
 }

@@ -6,6 +6,7 @@ import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.state.BulkRead;
 import dev.ebb.state.StateUnavailableException;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A table whose entries each belong to a key of the stream. */
@@ -60,6 +61,21 @@ record KeyedTable(TaskState state, int table, BatchKeys keys, AccessHistory hist
       int section,
       long[] numbers,
       @Nullable Integer referencedSection) {
+    // An int has the encoding of the equal long.
+    requestEntries(
+        miss,
+        section,
+        numbers.length,
+        index -> Bytes.wrap(Codecs.LONG.toByteArray(numbers[index])),
+        referencedSection);
+  }
+
+  void requestEntries(
+      StateUnavailableException miss,
+      int section,
+      int nameCount,
+      IntFunction<Bytes> namesByIndex,
+      @Nullable Integer referencedSection) {
     if (miss.isCacheFull()) {
       return;
     }
@@ -68,10 +84,8 @@ record KeyedTable(TaskState state, int table, BatchKeys keys, AccessHistory hist
         .getStore()
         .requestEntries(
             new BulkRead(
-                numbers.length,
-                // An int has the encoding of the equal long.
-                index ->
-                    createKey(prefix, section, Bytes.wrap(Codecs.LONG.toByteArray(numbers[index]))),
+                nameCount,
+                index -> createKey(prefix, section, namesByIndex.apply(index)),
                 referencedSection == null
                     ? null
                     : name -> createKey(prefix, referencedSection, name)));

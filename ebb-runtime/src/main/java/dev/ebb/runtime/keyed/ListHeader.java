@@ -2,7 +2,6 @@ package dev.ebb.runtime.keyed;
 
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
-import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
 import java.util.ArrayList;
@@ -11,100 +10,164 @@ import java.util.List;
 /**
  * The positions that a {@link StoredList} uses, and its last chunk until that is full.
  *
- * @param gaps the positions after {@code start} whose elements have expired before an earlier one,
- *     ascending and not adjacent. Each change of the time to live makes at most one.
+ * @param end the position of the next added element
+ * @param runs ascending. Each change of the time to live adds at most one.
  */
-record ListHeader(long start, long end, Bytes lastChunk, List<Range> gaps) {
-  /** A half-open range of positions. */
-  record Range(long start, long end) {}
+record ListHeader(long end, Bytes lastChunk, List<Run> runs) {
+  /** A non-empty, half-open range of positions, whose deadlines do not descend. */
+  record Run(long start, long end, long firstDeadlineMs, long lastDeadlineMs) {
+    Run withBounds(long newStart, long newEnd) {
+      return new Run(newStart, newEnd, firstDeadlineMs, lastDeadlineMs);
+    }
+  }
 
-  static final ListHeader EMPTY = new ListHeader(0, 0, Bytes.EMPTY, List.of());
+  static final ListHeader EMPTY = new ListHeader(0, Bytes.EMPTY, List.of());
 
-  private record Bounds(long start, long end, Bytes lastChunk) {}
-
-  private static final Codec<Bounds> BOUNDS_CODEC = Codecs.ofRecord(Bounds.class);
-  private static final Codec<Range> RANGE_CODEC = Codecs.ofRecord(Range.class);
-
-  /** The gaps fill the rest of the stored value. */
-  static final Codec<ListHeader> CODEC =
+  /** The form without deadlines: the start, the end, the last chunk, and then each gap's bounds. */
+  static final Codec<ListHeader> PERMANENT_CODEC =
       new Codec<>() {
         @Override
         public void encode(ListHeader header, Encoder encoder) {
-          BOUNDS_CODEC.encode(new Bounds(header.start, header.end, header.lastChunk), encoder);
-          for (int index = 0; index < header.gaps.size(); index++) {
-            RANGE_CODEC.encode(header.gaps.get(index), encoder);
+          List<Run> runs = header.runs;
+          encoder.writeSignedVarLong(header.getStart());
+          encoder.writeSignedVarLong(header.end);
+          encoder.writeBytes(header.lastChunk);
+          for (int index = 0; index < runs.size() && runs.get(index).end < header.end; index++) {
+            encoder.writeSignedVarLong(runs.get(index).end);
+            encoder.writeSignedVarLong(
+                index + 1 < runs.size() ? runs.get(index + 1).start : header.end);
           }
         }
 
         @Override
         public ListHeader decode(Decoder decoder) {
-          Bounds bounds = BOUNDS_CODEC.decode(decoder);
-          List<Range> gaps = decoder.getRemaining() == 0 ? List.of() : new ArrayList<>();
-          while (decoder.getRemaining() > 0) {
-            gaps.add(RANGE_CODEC.decode(decoder));
+          long start = decoder.readSignedVarLong();
+          long end = decoder.readSignedVarLong();
+          Bytes lastChunk = decoder.readBytes();
+          var runs = new ArrayList<Run>(1);
+          while (start < end) {
+            boolean hasGap = decoder.getRemaining() > 0;
+            long runEnd = hasGap ? decoder.readSignedVarLong() : end;
+            runs.add(new Run(start, runEnd, Deadlines.NEVER, Deadlines.NEVER));
+            start = hasGap ? decoder.readSignedVarLong() : end;
           }
-          return new ListHeader(bounds.start, bounds.end, bounds.lastChunk, gaps);
+          return new ListHeader(end, lastChunk, runs);
         }
       };
 
+  static final Codec<ListHeader> EXPIRING_CODEC =
+      new Codec<>() {
+        @Override
+        public void encode(ListHeader header, Encoder encoder) {
+          Deadlines.appendDeadline(header.getLastDeadlineMs(), encoder);
+          encoder.writeVarLong(header.end);
+          encoder.writeBytes(header.lastChunk);
+          for (Run run : header.runs) {
+            encoder.writeVarLong(run.start);
+            encoder.writeVarLong(run.end);
+            encoder.writeVarLong(run.firstDeadlineMs);
+            encoder.writeVarLong(run.lastDeadlineMs - run.firstDeadlineMs);
+          }
+        }
+
+        @Override
+        public ListHeader decode(Decoder decoder) {
+          Deadlines.skipDeadline(decoder);
+          long end = decoder.readVarLong();
+          Bytes lastChunk = decoder.readBytes();
+          var runs = new ArrayList<Run>(1);
+          while (decoder.getRemaining() > 0) {
+            long runStart = decoder.readVarLong();
+            long runEnd = decoder.readVarLong();
+            long firstMs = decoder.readVarLong();
+            runs.add(new Run(runStart, runEnd, firstMs, firstMs + decoder.readVarLong()));
+          }
+          return new ListHeader(end, lastChunk, runs);
+        }
+      };
+
+  boolean isEmpty() {
+    return runs.isEmpty();
+  }
+
+  long getStart() {
+    return isEmpty() ? end : runs.getFirst().start;
+  }
+
   int getSize() {
-    long size = end - start;
-    for (int index = 0; index < gaps.size(); index++) {
-      size -= gaps.get(index).end - gaps.get(index).start;
+    long size = 0;
+    for (Run run : runs) {
+      size += run.end - run.start;
     }
     return (int) size;
   }
 
   /** Returns the position of the element at {@code elementIndex}. */
   long getPosition(int elementIndex) {
-    long position = start + elementIndex;
-    for (int index = 0; index < gaps.size() && gaps.get(index).start <= position; index++) {
-      position += gaps.get(index).end - gaps.get(index).start;
+    long remaining = elementIndex;
+    for (Run run : runs) {
+      if (remaining < run.end - run.start) {
+        return run.start + remaining;
+      }
+      remaining -= run.end - run.start;
     }
-    return position;
+    throw new IndexOutOfBoundsException(elementIndex);
   }
 
-  /** Returns the ranges from {@code first} to before {@code limit} that hold elements. */
-  List<Range> listElementRanges(long first, long limit) {
-    var ranges = new ArrayList<Range>(gaps.size() + 1);
-    long rangeStart = start;
-    for (int index = 0; index <= gaps.size(); index++) {
-      Range gap = index < gaps.size() ? gaps.get(index) : new Range(end, end);
-      var range = new Range(Math.max(rangeStart, first), Math.min(gap.start, limit));
-      if (range.start < range.end) {
-        ranges.add(range);
-      }
-      rangeStart = gap.end;
+  /** Returns the parts of the runs from {@code first} to before {@code limit}. */
+  List<Run> listRuns(long first, long limit) {
+    return runs.stream()
+        .filter(run -> Math.max(run.start, first) < Math.min(run.end, limit))
+        .map(run -> run.withBounds(Math.max(run.start, first), Math.min(run.end, limit)))
+        .toList();
+  }
+
+  private long getLastDeadlineMs() {
+    long latestMs = 0;
+    for (Run run : runs) {
+      latestMs = Math.max(latestMs, run.lastDeadlineMs);
     }
-    return ranges;
+    return latestMs;
   }
 
   boolean hasElement(long first, long limit) {
-    return gaps.isEmpty()
-        ? Math.max(first, start) < Math.min(limit, end)
-        : !listElementRanges(first, limit).isEmpty();
-  }
-
-  /** Returns the header without the element at {@code position}, which must exist. */
-  ListHeader removeElement(long position) {
-    if (position == start && gaps.isEmpty()) {
-      return new ListHeader(start + 1, end, lastChunk, gaps);
-    }
-    var removed = new Range(position, position + 1);
-    var newGaps = new ArrayList<Range>();
-    int removedIndex = 0;
-    for (Range gap : gaps) {
-      if (gap.end == position || gap.start == position + 1) {
-        removed = new Range(Math.min(gap.start, removed.start), Math.max(gap.end, removed.end));
-      } else {
-        newGaps.add(gap);
-        removedIndex += gap.end < position ? 1 : 0;
+    for (Run run : runs) {
+      if (run.start < limit && first < run.end) {
+        return true;
       }
     }
-    if (position == start) {
-      return new ListHeader(removed.end, end, lastChunk, newGaps);
+    return false;
+  }
+
+  /** Returns the header with {@code newRuns}. An empty list starts again at position 0. */
+  ListHeader withRuns(List<Run> newRuns) {
+    return newRuns.isEmpty() ? EMPTY : new ListHeader(end, lastChunk, newRuns);
+  }
+
+  ListHeader addElement(long deadlineMs, Bytes newLastChunk) {
+    var newRuns = new ArrayList<>(runs);
+    Run last = isEmpty() ? null : runs.getLast();
+    if (last != null && last.end == end && last.lastDeadlineMs <= deadlineMs) {
+      newRuns.set(runs.size() - 1, new Run(last.start, end + 1, last.firstDeadlineMs, deadlineMs));
+    } else {
+      newRuns.add(new Run(end, end + 1, deadlineMs, deadlineMs));
     }
-    newGaps.add(removedIndex, removed);
-    return new ListHeader(start, end, lastChunk, newGaps);
+    return new ListHeader(end + 1, newLastChunk, newRuns);
+  }
+
+  /**
+   * Returns the header without {@code position}. Its run's first deadline is then a lower bound.
+   */
+  ListHeader removeElement(long position) {
+    var newRuns = new ArrayList<Run>(runs.size() + 1);
+    for (Run run : runs) {
+      if (run.start < position) {
+        newRuns.add(run.withBounds(run.start, Math.min(run.end, position)));
+      }
+      if (position + 1 < run.end) {
+        newRuns.add(run.withBounds(Math.max(run.start, position + 1), run.end));
+      }
+    }
+    return withRuns(newRuns);
   }
 }

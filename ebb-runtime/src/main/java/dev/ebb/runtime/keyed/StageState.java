@@ -2,6 +2,7 @@ package dev.ebb.runtime.keyed;
 
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Schema;
+import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.api.state.BlobState;
 import dev.ebb.api.state.ListState;
 import dev.ebb.api.state.MapState;
@@ -10,6 +11,7 @@ import dev.ebb.api.state.ValueState;
 import dev.ebb.state.StateUnavailableException;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The state of one stage in one task, as seen by the current key. */
@@ -53,7 +55,18 @@ public final class StageState implements StatePrefetcher {
 
   /** Returns the current key's value, or null instead of the default if it is not set. */
   public <V> @Nullable V findValue(ValueState.Descriptor<V> descriptor) {
-    return openValue(descriptor).find();
+    V value =
+        getHandle(descriptor) instanceof ExpiringValue<V> expiring ? expiring.findOwnValue() : null;
+    return value != null
+        ? value
+        : openValue(
+                descriptor, addTag(getTableName("value", descriptor.name()), descriptor.codec()))
+            .find();
+  }
+
+  /** Has the next accesses choose their stored form again, as another revision may run them. */
+  public void clearHandles() {
+    recentHandleCount = 0;
   }
 
   /** Returns the current version's schema of a state's values, if the task has used that state. */
@@ -61,11 +74,12 @@ public final class StageState implements StatePrefetcher {
     return state.getSchemas().findCurrentSchema(getTableName(kind, stateName));
   }
 
-  /** Returns whether the stage has lately used a list, or values that are outside the rows. */
+  /** Returns whether the stage has lately used a state that is outside the rows. */
   public boolean hasOwnEntries() {
     for (int index = 1; index < recentHandleCount; index += 2) {
-      if (recentHandles[index] instanceof StoredList<?>
-          || (recentHandles[index] instanceof StoredValue<?> value && value.hasOwnEntries())) {
+      if (recentHandles[index] instanceof StoredValue<?> value
+          ? value.hasOwnEntries()
+          : recentHandles[index] instanceof Prefetchable) {
         return true;
       }
     }
@@ -83,10 +97,8 @@ public final class StageState implements StatePrefetcher {
 
   private void addOwnEntryHints() {
     for (int index = 1; index < recentHandleCount; index += 2) {
-      if (recentHandles[index] instanceof StoredValue<?> value) {
-        value.prefetch();
-      } else if (recentHandles[index] instanceof StoredList<?> list) {
-        list.prefetch();
+      if (recentHandles[index] instanceof Prefetchable handle) {
+        handle.prefetch();
       }
     }
   }
@@ -94,8 +106,8 @@ public final class StageState implements StatePrefetcher {
   @Override
   public <M> void prefetch(MapState.Descriptor<M, ?> descriptor, M mapKey) {
     try {
-      if (getHandle(descriptor) instanceof StoredMap<M, ?> map) {
-        map.selectMapping(mapKey).addPrefetch(0);
+      if (getHandle(descriptor) instanceof LayeredMap<M, ?> map) {
+        map.hashed().prefetchMapping(mapKey);
       }
     } catch (StateUnavailableException _) {
       abandonHint();
@@ -113,73 +125,123 @@ public final class StageState implements StatePrefetcher {
     }
   }
 
-  /** Ends a read of the {@link KeyForm}, for which a hint does not wait. */
+  /** Ends a read of the {@link KeyForm} or of a map's header, for which a hint does not wait. */
   private void abandonHint() {
     keys.rollback();
     keys.getForm().onHintAbandoned();
   }
 
-  <V> StoredList<V> openList(ListState.Descriptor<V> descriptor) {
-    return new StoredList<>(
-        openTable(getTableName("list", descriptor.name())),
-        addTag("list", descriptor.name(), descriptor.codec()));
+  private <V> ValueState<V> createHandle(ValueState.Descriptor<V> descriptor) {
+    String tableName = getTableName("value", descriptor.name());
+    Codec<V> codec = addTag(tableName, descriptor.codec());
+    StoredValue<V> stored = openValue(descriptor, codec).specialize();
+    boolean isExpiring = usesExpiringTable(tableName, descriptor.ttl() != null);
+    QueuedExpiry.Writer writer =
+        findQueueWriter(
+            QueuedExpiry.Kind.VALUE, descriptor.name(), isExpiring ? null : descriptor.ttl());
+    ValueState<V> plain =
+        writer == null ? stored : new QueuedTtlStates.QueuedValue<>(stored, writer);
+    return isExpiring
+        ? new ExpiringValue<>(
+            openExpiringTable(tableName),
+            codec,
+            expiry.createTtl(stageName, descriptor.ttl()),
+            plain)
+        : plain;
   }
 
-  private <V> StoredValue<V> openValue(ValueState.Descriptor<V> descriptor) {
+  private <V> StoredValue<V> openValue(ValueState.Descriptor<V> descriptor, Codec<V> codec) {
     return new StoredValue<>(
         state,
         keys,
         "",
         stageName + "/" + descriptor.name(),
-        addTag("value", descriptor.name(), descriptor.codec()),
+        codec,
         descriptor.createDefaultFactory());
   }
 
-  private <V> ValueState<V> createHandle(ValueState.Descriptor<V> descriptor) {
-    StoredValue<V> stored = openValue(descriptor).specialize();
-    StateExpiry.Ttl ttl = findTtl(StateExpiry.Kind.VALUE, descriptor.name(), descriptor.ttl());
-    return ttl == null ? stored : new ExpiringStates.ExpiringValue<>(stored, ttl);
-  }
-
   private <M, V> MapState<M, V> createHandle(MapState.Descriptor<M, V> descriptor) {
-    KeyForm.NamedTable<M> named = openNamedTable("map", descriptor.name(), descriptor.keyCodec());
-    KeyedTable table = openTable(named.tableName());
+    String tableName = getTableName("map", descriptor.name());
+    KeyForm.NamedTable<M> named = openNamedTable(tableName, descriptor.keyCodec());
     Codec<M> keyCodec = named.nameCodec();
-    var stored =
-        new StoredMap<>(table, keyCodec, addTag("map", descriptor.name(), descriptor.valueCodec()));
-    StateExpiry.Ttl ttl = findTtl(StateExpiry.Kind.MAP, descriptor.name(), descriptor.ttl());
-    return ttl == null ? stored : new ExpiringStates.ExpiringMap<>(stored, keyCodec, ttl);
+    Codec<V> valueCodec = addTag(tableName, descriptor.valueCodec());
+    Function<@Nullable Duration, IndexedMap<M, V>> slotted =
+        ttl -> {
+          var stored = new SlottedMap<>(openTable(named.tableName()), keyCodec, valueCodec);
+          QueuedExpiry.Writer writer =
+              findQueueWriter(QueuedExpiry.Kind.MAP, descriptor.name(), ttl);
+          return writer == null
+              ? stored
+              : new QueuedTtlStates.QueuedMap<>(stored, keyCodec, writer);
+        };
+    if (!usesExpiringTable(tableName, /* isPreferred= */ true)) {
+      return slotted.apply(descriptor.ttl());
+    }
+    Ttl ttl = expiry.createTtl(stageName, descriptor.ttl());
+    return new LayeredMap<>(
+        new LazyHandle<>(state.getTable(named.tableName()), () -> slotted.apply(null)),
+        new HashedMap<>(openExpiringTable(tableName), keyCodec, valueCodec, ttl),
+        ttl);
   }
 
   private <V> ListState<V> createHandle(ListState.Descriptor<V> descriptor) {
-    StoredList<V> stored = openList(descriptor);
-    StateExpiry.Ttl ttl = findTtl(StateExpiry.Kind.LIST, descriptor.name(), descriptor.ttl());
-    return ttl == null ? stored : new ExpiringStates.ExpiringList<>(stored, ttl);
+    String tableName = getTableName("list", descriptor.name());
+    Codec<V> codec = addTag(tableName, descriptor.codec());
+    if (usesExpiringTable(tableName, descriptor.ttl() != null)) {
+      return new LayeredList<>(
+          new LazyHandle<>(
+              state.getTable(tableName), () -> new StoredList<>(openTable(tableName), codec, null)),
+          new StoredList<>(
+              openExpiringTable(tableName), codec, expiry.createTtl(stageName, descriptor.ttl())));
+    }
+    var stored = new StoredList<>(openTable(tableName), codec, null);
+    QueuedExpiry.Writer writer =
+        findQueueWriter(QueuedExpiry.Kind.LIST, descriptor.name(), descriptor.ttl());
+    return writer == null ? stored : new QueuedTtlStates.QueuedList<>(stored, writer);
   }
 
   private <M> BlobState<M> createHandle(BlobState.Descriptor<M> descriptor) {
-    KeyForm.NamedTable<M> named = openNamedTable("blob", descriptor.name(), descriptor.nameCodec());
-    var stored = new StoredBlobs<>(openTable(named.tableName()), named.nameCodec());
-    StateExpiry.Ttl ttl = findTtl(StateExpiry.Kind.BLOB, descriptor.name(), descriptor.ttl());
-    return ttl == null ? stored : new ExpiringStates.ExpiringBlobs<>(stored, ttl);
+    String tableName = getTableName("blob", descriptor.name());
+    KeyForm.NamedTable<M> named = openNamedTable(tableName, descriptor.nameCodec());
+    Function<@Nullable Duration, BlobState<M>> plain =
+        ttl -> {
+          var stored = new StoredBlobs<>(openTable(named.tableName()), named.nameCodec());
+          QueuedExpiry.Writer writer =
+              findQueueWriter(QueuedExpiry.Kind.BLOB, descriptor.name(), ttl);
+          return writer == null ? stored : new QueuedTtlStates.QueuedBlobs<>(stored, writer);
+        };
+    return usesExpiringTable(tableName, descriptor.ttl() != null)
+        ? new ExpiringBlobs<>(
+            new StoredBlobs<>(openExpiringTable(tableName), named.nameCodec()),
+            expiry.createTtl(stageName, descriptor.ttl()),
+            new LazyHandle<>(state.getTable(named.tableName()), () -> plain.apply(null)))
+        : plain.apply(descriptor.ttl());
   }
 
-  /** Expiry has the stored bytes of the names. */
-  private <M> KeyForm.NamedTable<M> openNamedTable(String kind, String stateName, Codec<M> codec) {
-    String tableName = getTableName(kind, stateName);
-    if (codec.equals(StateExpiry.REMAINING_BYTES)) {
-      return new KeyForm.NamedTable<>(tableName, codec);
+  /**
+   * Returns whether a state has a table with deadlines, or gets one if that {@code isPreferred}. A
+   * form that selects a key's encoding by its entries cannot have them dropped at an unlogged time.
+   */
+  private boolean usesExpiringTable(String tableName, boolean isPreferred) {
+    return expiry.getTable(tableName).exists()
+        || (isPreferred && !ReplayRules.QUEUED_EXPIRY.isActive() && !keys.getForm().readsStore());
+  }
+
+  private KeyedTable openExpiringTable(String tableName) {
+    if (!expiry.getTable(tableName).exists()) {
+      clearHandles(); // Another descriptor's handle may ignore this table.
     }
+    return new KeyedTable(state, expiry.openTable(tableName), keys);
+  }
+
+  private <M> KeyForm.NamedTable<M> openNamedTable(String tableName, Codec<M> codec) {
     // A deploy cannot check the descriptors that a call creates.
     state.getSchemas().checkKeyCodec(tableName, codec);
     return keys.getForm().openNamedTable(tableName, codec, keys::getCurrent);
   }
 
-  /** Expiry moves stored values as they are, with their tags. */
-  private <V> Codec<V> addTag(String kind, String stateName, Codec<V> codec) {
-    return codec.equals(StateExpiry.REMAINING_BYTES)
-        ? codec
-        : state.getSchemas().addTag(getTableName(kind, stateName), codec);
+  private <V> Codec<V> addTag(String tableName, Codec<V> codec) {
+    return state.getSchemas().addTag(tableName, codec);
   }
 
   private String getTableName(String kind, String stateName) {
@@ -190,16 +252,17 @@ public final class StageState implements StatePrefetcher {
     return new KeyedTable(state, state.openTable(tableName), keys);
   }
 
-  private StateExpiry.@Nullable Ttl findTtl(
-      StateExpiry.Kind kind, String stateName, @Nullable Duration ttl) {
-    StateExpiry.Ttl removedTtl = expiry.findRemovedTtl(kind, stageName, stateName);
+  private QueuedExpiry.@Nullable Writer findQueueWriter(
+      QueuedExpiry.Kind kind, String stateName, @Nullable Duration ttl) {
+    QueuedExpiry queued = expiry.getQueued();
+    QueuedExpiry.Writer removedTtl = queued.findRemovedTtl(kind, stageName, stateName);
     if (ttl == null) {
       return removedTtl;
     }
     if (removedTtl == null) {
-      recentHandleCount = 0; // Another descriptor's handle may ignore this state's deadlines.
+      clearHandles(); // Another descriptor's handle may ignore this state's deadlines.
     }
-    return expiry.openTtl(kind, stageName, stateName, ttl, keys::openHistory);
+    return queued.openTtl(kind, stageName, stateName, ttl, keys::openHistory);
   }
 
   // A descriptor fixes its handle's type, and a miss on an equal descriptor only costs time.

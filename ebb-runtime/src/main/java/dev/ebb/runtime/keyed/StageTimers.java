@@ -5,6 +5,8 @@ import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
+import dev.ebb.api.compat.ReplayRules;
+import dev.ebb.state.StateUnavailableException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -30,16 +32,25 @@ public final class StageTimers {
 
   public static final String OVERFLOW_TABLE_PREFIX = "timer-overflow/";
 
+  /** These hold a few hundred wakeups, whose keys then wait for memory together. */
+  private static final int MAX_BATCH_CHUNKS = 12;
+
   private static final String DEFERRED_SUFFIX = "/deferred"; // No stage's name has a slash.
 
   private final TaskState state;
 
   private final BatchKeys keys;
   private final String stageName;
+
+  /** Each read reuses one object. */
   private final StoredValue<KeyTimers> keyTimers;
+
+  private final TimerPages pages;
   private final KeyedTable overflowDueTimes;
   private final WakeupQueue queue;
   private final Encoder encodedWakeup = new Encoder();
+
+  private @Nullable WakeupBuffer buffer;
 
   /** Null until the stage has deferred a timer. */
   private @Nullable WakeupQueue deferredQueue;
@@ -49,15 +60,25 @@ public final class StageTimers {
     this.stageName = stageName;
     this.keys = keys;
 
+    var copy = new KeyTimers();
     keyTimers =
         new StoredValue<>(
-            state, keys, KeyTimers.TABLE_PREFIX, stageName, KeyTimers.CODEC, () -> KeyTimers.NONE);
+            state, keys, KeyTimers.TABLE_PREFIX, stageName, copy.createCodec(), copy::clear);
+    pages = new TimerPages(state, stageName, keys);
     overflowDueTimes =
         new KeyedTable(state, state.openTable(OVERFLOW_TABLE_PREFIX + stageName), keys);
     queue = new WakeupQueue(state, stageName);
     if (WakeupQueue.hasTables(state, stageName + DEFERRED_SUFFIX)) {
       openDeferredQueue();
     }
+  }
+
+  /**
+   * Keeps further wakeups in memory until {@link #takeDueWakeups} or {@link
+   * #findEarliestDueTimeMs}, one of which must then follow each batch.
+   */
+  public void enableBuffer() {
+    buffer = new WakeupBuffer(keys);
   }
 
   /** Adds a wakeup of the key that {@code wakeupKey} encodes. A second one is harmless. */
@@ -77,6 +98,7 @@ public final class StageTimers {
 
   /** Like {@link #getEarliestDueTimeMs}, but a replay gets the same result. */
   public long findEarliestDueTimeMs() {
+    flushBuffer();
     return Math.min(
         queue.findEarliestDueTimeMs(),
         deferredQueue == null ? Long.MAX_VALUE : deferredQueue.findEarliestDueTimeMs());
@@ -90,14 +112,22 @@ public final class StageTimers {
   /** Like {@link #add(long)}, but the timer is due after {@code nowMs}. */
   public void add(long timeMs, long nowMs) {
     KeyTimers timers = keyTimers.get();
-    if (containsTimer(timers, timeMs)) {
-      return;
-    }
     long dueTimeMs = Math.min(Math.max(timeMs, nowMs + 1), StoredTimeSet.MAX_TIME_MS);
-    if (timers.isFull()) {
-      addOverflowTimer(timers, timeMs, dueTimeMs, queue);
+    // A form that reads the store may be converted later, which knows no pages.
+    if (timers.isFull() && dueTimeMs == timeMs && !keys.getForm().readsStore()) {
+      if (!containsUnpagedTimer(timers, timeMs) && pages.addTime(timeMs)) {
+        addWakeup(dueTimeMs, timeMs);
+        timers.pagedCount++;
+        store(timers);
+      }
+    } else if (containsTimer(timers, timeMs)) {
+      return;
+    } else if (timers.isFull()) {
+      addOverflowTimer(timers, timeMs, dueTimeMs);
+      addWakeup(dueTimeMs, timeMs);
     } else {
-      store(ensureWakeup(timers.addTimer(new KeyTimers.Timer(timeMs, dueTimeMs - timeMs))));
+      timers.addTimer(timeMs, dueTimeMs);
+      storeWithWakeup(timers);
     }
   }
 
@@ -105,7 +135,9 @@ public final class StageTimers {
   public void addDeferred(long timeMs, long nowMs) {
     KeyTimers timers = keyTimers.get();
     if (!containsTimer(timers, timeMs)) {
-      addOverflowTimer(timers, timeMs, nowMs + 1, openDeferredQueue());
+      WakeupQueue deferred = openDeferredQueue();
+      addOverflowTimer(timers, timeMs, nowMs + 1);
+      deferred.add(nowMs + 1, encodeWakeup(timeMs));
     }
   }
 
@@ -118,7 +150,7 @@ public final class StageTimers {
       return false;
     }
     keys.clear();
-    List<Wakeup> wakeups = decodeWakeups(deferredQueue.takeDueChunk(nowMs));
+    List<Wakeup> wakeups = decodeWakeups(deferredQueue.takeDueChunks(nowMs, 1));
     wakeups.forEach(wakeup -> keys.add(wakeup.key));
     for (int index = 0; index < wakeups.size(); index++) {
       keys.select(index);
@@ -133,10 +165,13 @@ public final class StageTimers {
     KeyTimers timers = keyTimers.get();
     int index = timers.findTimer(timeMs);
     if (index >= 0) {
-      store(timers.removeTimer(index));
-    } else if (findOverflowDueTime(timers, timeMs) != null) {
+      timers.removeTimer(index);
+      store(timers);
+    } else if (!tryRemovePagedTimer(timers, timeMs)
+        && findOverflowDueTime(timers, timeMs) != null) {
       selectOverflow(timeMs).remove();
-      store(timers.addOverflowCount(-1));
+      timers.overflowCount--;
+      store(timers);
     }
   }
 
@@ -145,7 +180,16 @@ public final class StageTimers {
    * #takeTimer} within the same block. It must begin a transaction.
    */
   public List<Wakeup> takeDueWakeups(long nowMs) {
-    return decodeWakeups(queue.takeDueChunk(nowMs));
+    flushBuffer();
+    int maxChunkCount = ReplayRules.SMALL_TIMER_BATCHES.isActive() ? 1 : MAX_BATCH_CHUNKS;
+    return decodeWakeups(queue.takeDueChunks(nowMs, maxChunkCount));
+  }
+
+  /** Hints at what {@link #takeTimer} reads besides the row. The wakeup's key must be current. */
+  public void prefetchTimer(Wakeup wakeup) {
+    if (wakeup.overflowTimeMs != null) {
+      pages.prefetchPage(wakeup.overflowTimeMs);
+    }
   }
 
   private List<Wakeup> decodeWakeups(WakeupQueue.@Nullable Chunk chunk) {
@@ -170,38 +214,55 @@ public final class StageTimers {
     KeyTimers timers = keyTimers.get();
     Long timeMs = wakeup.overflowTimeMs;
     if (timeMs != null) {
+      if (timeMs == wakeup.dueTimeMs && tryRemovePagedTimer(timers, timeMs)) {
+        return OptionalLong.of(timeMs);
+      }
       if (!Objects.equals(findOverflowDueTime(timers, timeMs), wakeup.dueTimeMs)) {
         return OptionalLong.empty();
       }
       remove(timeMs);
       return OptionalLong.of(timeMs);
     }
-    if (!timers.timers().isEmpty()
-        && timers.timers().getFirst().getDueTimeMs() <= wakeup.dueTimeMs) {
-      store(timers.removeTimer(0));
-      return OptionalLong.of(timers.timers().getFirst().timeMs());
+    if (timers.getFirstDueTimeMs() <= wakeup.dueTimeMs) {
+      long firstTimeMs = timers.removeTimer(0);
+      store(timers);
+      return OptionalLong.of(firstTimeMs);
     }
-    store(ensureWakeup(timers.removeWakeupsThrough(wakeup.dueTimeMs)));
+    timers.removeWakeupsThrough(wakeup.dueTimeMs);
+    storeWithWakeup(timers);
     return OptionalLong.empty();
   }
 
-  private KeyTimers ensureWakeup(KeyTimers timers) {
-    if (!timers.needsWakeup()) {
-      return timers;
+  private void storeWithWakeup(KeyTimers timers) {
+    if (timers.needsWakeup()) {
+      addWakeup(timers.getFirstDueTimeMs(), null);
+      timers.addFirstWakeup(timers.getFirstDueTimeMs());
     }
-    long dueTimeMs = timers.timers().getFirst().getDueTimeMs();
-    addWakeup(queue, dueTimeMs, null);
-    return timers.addFirstWakeup(dueTimeMs);
+    store(timers);
   }
 
   private boolean containsTimer(KeyTimers timers, long timeMs) {
+    return containsUnpagedTimer(timers, timeMs)
+        || (timers.pagedCount > 0 && pages.containsTime(timeMs));
+  }
+
+  private boolean containsUnpagedTimer(KeyTimers timers, long timeMs) {
     return timers.findTimer(timeMs) >= 0 || findOverflowDueTime(timers, timeMs) != null;
   }
 
-  private void addOverflowTimer(KeyTimers timers, long timeMs, long dueTimeMs, WakeupQueue target) {
+  private boolean tryRemovePagedTimer(KeyTimers timers, long timeMs) {
+    if (timers.pagedCount == 0 || !pages.removeTime(timeMs)) {
+      return false;
+    }
+    timers.pagedCount--;
+    store(timers);
+    return true;
+  }
+
+  private void addOverflowTimer(KeyTimers timers, long timeMs, long dueTimeMs) {
     selectOverflow(timeMs).put(Codecs.LONG, dueTimeMs);
-    addWakeup(target, dueTimeMs, timeMs);
-    store(timers.addOverflowCount(1));
+    timers.overflowCount++;
+    store(timers);
   }
 
   private WakeupQueue openDeferredQueue() {
@@ -211,15 +272,35 @@ public final class StageTimers {
     return deferredQueue;
   }
 
-  private void addWakeup(WakeupQueue target, long dueTimeMs, @Nullable Long overflowTimeMs) {
+  private void addWakeup(long dueTimeMs, @Nullable Long overflowTimeMs) {
+    if (buffer == null) {
+      queue.add(dueTimeMs, encodeWakeup(overflowTimeMs));
+    } else {
+      buffer.addWakeup(dueTimeMs, encodeWakeup(overflowTimeMs));
+      queue.expectWakeup(dueTimeMs);
+    }
+  }
+
+  private Encoder encodeWakeup(@Nullable Long overflowTimeMs) {
     encodedWakeup.clear();
     keys.appendWakeupKey(encodedWakeup);
     OVERFLOW_TIME_CODEC.encode(overflowTimeMs, encodedWakeup);
-    target.add(dueTimeMs, encodedWakeup);
+    return encodedWakeup;
+  }
+
+  private void flushBuffer() {
+    try {
+      if (buffer != null && !buffer.isEmpty()) {
+        buffer.moveWakeups(queue);
+      }
+    } catch (StateUnavailableException e) {
+      keys.rollback();
+      throw e;
+    }
   }
 
   private @Nullable Long findOverflowDueTime(KeyTimers timers, long timeMs) {
-    return timers.overflowCount() == 0 ? null : selectOverflow(timeMs).get(Codecs.LONG);
+    return timers.overflowCount == 0 ? null : selectOverflow(timeMs).get(Codecs.LONG);
   }
 
   private TaskState selectOverflow(long timeMs) {

@@ -2,93 +2,29 @@ package dev.ebb.runtime.keyed;
 
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
-import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
-import dev.ebb.api.codec.DecodingException;
 import dev.ebb.api.codec.Encoder;
-import dev.ebb.api.compat.ReplayRules;
-import dev.ebb.api.state.BlobState;
-import dev.ebb.api.state.ListState;
-import dev.ebb.api.state.MapState;
-import dev.ebb.api.state.ValueState;
-import dev.ebb.state.StateUnavailableException;
+import dev.ebb.state.DeadlineReader;
 import java.time.Duration;
-import java.util.HashMap;
+import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
-import java.util.function.IntFunction;
+import java.util.Set;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Deletes the state entries of one task whose time to live has passed. It runs before a block's
- * records and in time order with its timers, so a read needs no check, and the result depends only
- * on logged time.
+ * The time to live of one task's states. Expiry does no work per entry: a read compares the entry's
+ * {@linkplain Deadlines deadline} with a clock, and the store drops it when it next merges its
+ * runs.
  *
- * <p>An entry has a deadline in a table of its state, and one wakeup that is no later. A further
- * write moves only the deadline. Deletion needs no codec, as the stage may not have named the state
- * since the task's restart.
- *
- * <p>The records of joins have a queue of their own, which follows the time that their inputs have
- * confirmed.
+ * <p>The clock advances before a block's records and in time order with its timers, so the result
+ * depends only on logged time. The records of joins have a clock of their own, which follows the
+ * time that their inputs have confirmed.
  */
 public final class StateExpiry {
-  /** The kinds of state. The names are stored. */
-  enum Kind {
-    VALUE,
-    MAP,
-    LIST,
-    BLOB
-  }
-
-  /** Keeps the deadlines of one state's entries. */
-  interface Ttl {
-    /** Runs {@code write}, which sets the current key's entry {@code encodedName}. */
-    void writeEntry(byte[] encodedName, BooleanSupplier isPresent, Runnable write);
-  }
-
-  /** Restarts an entry's time to live at each write. */
-  private final class ActiveTtl implements Ttl {
-    private final int deadlineTable;
-    private final long ttlMs;
-    private final AccessHistory history;
-
-    private ActiveTtl(int deadlineTable, long ttlMs, AccessHistory history) {
-      this.history = history;
-      this.deadlineTable = deadlineTable;
-      this.ttlMs = ttlMs;
-    }
-
-    @Override
-    public void writeEntry(byte[] encodedName, BooleanSupplier isPresent, Runnable write) {
-      write.run();
-      var entry = new Entry(deadlineTable, Bytes.wrap(encodedName));
-      long deadlineMs = clock.getAsLong() + ttlMs;
-      history.recordAccess(encodeDeadlineKey(entry), 0);
-      Long previousMs = state.get(Codecs.LONG);
-      state.put(Codecs.LONG, deadlineMs);
-      if (previousMs == null || previousMs > deadlineMs) {
-        addWakeup(deadlineMs, entry);
-      }
-    }
-  }
-
-  private record Entry(int deadlineTable, Bytes encodedName) {}
-
-  static final String QUEUE_NAME = "/ttl"; // No stage's name has a slash.
-  private static final String JOIN_QUEUE_NAME = "/join-ttl";
-  public static final String TABLE_PREFIX = "ttl/";
-
-  /** A table without entries, which marks a task whose deadlines all have a wakeup. */
-  public static final String REPAIRED_TABLE = "ttl-repaired";
-
-  /** A wakeup may be early, and few distinct times need few reads of the queue. */
-  private static final long RESTORED_WAKEUP_INTERVAL_MS = 60_000;
-
-  private static final Codec<Entry> ENTRY_CODEC = Codecs.ofRecord(Entry.class);
+  /** Starts the name of each table whose entries start with a deadline. */
+  static final String TABLE_PREFIX = "expiring-";
 
   /** Stands in for any codec whose value ends a store key or a stored value. */
   public static final Codec<Bytes> REMAINING_BYTES =
@@ -105,241 +41,123 @@ public final class StateExpiry {
       };
 
   private final TaskState state;
-  private final BatchKeys keys;
-  private final LongSupplier clock;
-  private final Map<Integer, Consumer<Bytes>> removersByTable = new HashMap<>();
-  private final Encoder wakeup = new Encoder();
+  private final LongSupplier writeClock;
+  private final ExpiryClock taskClock;
+  private final ExpiryClock joinClock;
+  private final QueuedExpiry queued;
+  private Set<String> joinNames = Set.of();
+  private boolean hasUnreportedTables = true;
 
-  /** Null until the task has a state with a time to live. */
-  private @Nullable WakeupQueue queue;
-
-  /** Null until a join has stored a record. */
-  private @Nullable WakeupQueue joinQueue;
-
-  private List<String> joinTablePrefixes = List.of();
-
-  public StateExpiry(TaskState state, BatchKeys keys, LongSupplier clock) {
+  /**
+   * Creates the expiry of {@code state}.
+   *
+   * @param writeClock the time from which a write's time to live counts
+   * @param currentKeyHash the {@link ShardSelector#computeHash hash} of the current key
+   */
+  public StateExpiry(
+      TaskState state, BatchKeys keys, LongSupplier writeClock, IntSupplier currentKeyHash) {
     this.state = state;
-    this.keys = keys;
-    this.clock = clock;
-    if (WakeupQueue.hasTables(state, JOIN_QUEUE_NAME)) {
-      joinQueue = new WakeupQueue(state, JOIN_QUEUE_NAME);
-    }
-
-    if (state.getTableNames().stream().anyMatch(name -> name.startsWith(TABLE_PREFIX))) {
-      queue = new WakeupQueue(state, QUEUE_NAME);
-    }
+    this.writeClock = writeClock;
+    taskClock = new ExpiryClock(state, "task", currentKeyHash);
+    joinClock = new ExpiryClock(state, "join", currentKeyHash);
+    queued = new QueuedExpiry(state, keys, writeClock);
   }
 
-  /**
-   * Adds a wakeup for the entry {@code encodedName} of the key that {@code wakeupKey} encodes, no
-   * later than its deadline. A second one is harmless. A table of deadlines must have existed at
-   * this object's creation.
-   */
-  public void restoreWakeup(
-      int deadlineTable, Bytes wakeupKey, Bytes encodedName, long deadlineMs) {
-    wakeup.clear();
-    REMAINING_BYTES.encode(wakeupKey, wakeup);
-    writeWakeupEntry(deadlineTable, encodedName, wakeup);
-    Objects.requireNonNull(queue)
-        .add(deadlineMs - deadlineMs % RESTORED_WAKEUP_INTERVAL_MS, wakeup);
+  public QueuedExpiry getQueued() {
+    return queued;
   }
 
-  /** Names the stages whose entries only {@link #deleteJoinEntries} deletes. */
+  /** Names the stages whose entries follow {@link #expireJoinEntries}. */
   public void setJoinNames(List<String> stageNames) {
-    joinTablePrefixes = stageNames.stream().map(name -> getTablePrefix(Kind.LIST, name)).toList();
+    joinNames = Set.copyOf(stageNames);
+    queued.setJoinNames(stageNames);
   }
 
-  /** Returns a time before which no record of a join expires. */
+  /** Reads the clocks. It must precede the first access to a state. */
+  public void loadState() {
+    taskClock.loadState();
+    joinClock.loadState();
+  }
+
+  /** Has the entries that are due at {@code timeMs} expire, except those of {@link #getQueued}. */
+  public void advanceTime(long timeMs) {
+    taskClock.advanceTime(timeMs);
+  }
+
+  /** Like {@link #advanceTime}, for the records of joins. */
+  public void advanceJoinTime(long confirmedTimeMs) {
+    joinClock.advanceTime(confirmedTimeMs);
+  }
+
+  /**
+   * Like {@link #advanceTime}, but also deletes a few of those, and returns true if more may be
+   * due. Call it only when no record is in the chain.
+   */
+  public boolean expireEntries(long timeMs) {
+    advanceTime(timeMs);
+    return queued.deleteExpiredEntries(timeMs);
+  }
+
+  /** Like {@link #expireEntries}, for the records of joins. */
+  public boolean expireJoinEntries(long confirmedTimeMs) {
+    advanceJoinTime(confirmedTimeMs);
+    return queued.deleteJoinEntries(confirmedTimeMs);
+  }
+
+  /** Stores the clocks, and lets the store drop what has expired. */
+  public void finishBlock() {
+    taskClock.storeState();
+    joinClock.storeState();
+    reportTables();
+    state
+        .getStore()
+        .advanceExpiryTime(Math.min(taskClock.getCommonTimeMs(), joinClock.getCommonTimeMs()));
+  }
+
+  /** Tells the store which entries have deadlines. Only the task's own executor may call it. */
+  public void reportTables() {
+    if (hasUnreportedTables) {
+      hasUnreportedTables = false;
+      state.getStore().setDeadlineReader(createDeadlineReader(state.getTableNames()));
+    }
+  }
+
+  /** Returns a time from which on the joins need the confirmations of their inputs. */
   public long getJoinWakeupTimeMs() {
-    return joinQueue == null ? Long.MAX_VALUE : joinQueue.getEarliestDueTimeMs();
+    return Math.min(
+        queued.getJoinWakeupTimeMs(),
+        joinNames.isEmpty() ? joinClock.getWakeupTimeMs() : joinClock.getFirstDeadlineMs());
   }
 
-  /** Returns a time before which nothing else expires. */
+  /** Returns when an idle task should next run a block, for all other entries. */
   public long getWakeupTimeMs() {
-    return queue == null ? Long.MAX_VALUE : queue.getEarliestDueTimeMs();
+    return taskClock.getWakeupTimeMs();
   }
 
-  /**
-   * Handles a few wakeups that are due at {@code timeMs} in a transaction of its own, and returns
-   * false if there were none. Call it only when no record is in the chain.
-   */
-  public boolean deleteExpiredEntries(long timeMs) {
-    return handleDueChunk(/* isJoinQueue= */ false, timeMs);
+  Ttl createTtl(String stageName, @Nullable Duration ttl) {
+    return new Ttl(joinNames.contains(stageName) ? joinClock : taskClock, writeClock, ttl);
   }
 
-  /** Like {@link #deleteExpiredEntries}, for the records of joins. */
-  public boolean deleteJoinEntries(long confirmedTimeMs) {
-    return handleDueChunk(/* isJoinQueue= */ true, confirmedTimeMs);
+  /** Returns the table with deadlines of the state that {@code tableName} names. */
+  TaskState.Table getTable(String tableName) {
+    return state.getTable(TABLE_PREFIX + tableName);
   }
 
-  static boolean isExpiryQueue(String queueName) {
-    return queueName.equals(QUEUE_NAME) || queueName.equals(JOIN_QUEUE_NAME);
+  int openTable(String tableName) {
+    hasUnreportedTables |= !getTable(tableName).exists();
+    return getTable(tableName).open();
   }
 
-  private boolean handleDueChunk(boolean isJoinQueue, long timeMs) {
-    WakeupQueue dueQueue = isJoinQueue ? joinQueue : queue;
-    if (dueQueue == null) {
-      return false;
+  private static DeadlineReader createDeadlineReader(List<String> tableNames) {
+    var expiringTables = new BitSet();
+    for (int table = 0; table < tableNames.size(); table++) {
+      expiringTables.set(table, tableNames.get(table).startsWith(TABLE_PREFIX));
     }
-    try {
-      WakeupQueue.Chunk chunk = dueQueue.takeDueChunk(timeMs);
-      if (chunk == null) {
-        return false;
-      }
-      keys.clear();
-      for (var decoder = new Decoder(chunk.wakeups()); decoder.getRemaining() > 0; ) {
-        keys.select(keys.add(keys.decodeWakeupKey(decoder)));
-        expireEntry(ENTRY_CODEC.decode(decoder), timeMs, isJoinQueue);
-      }
-    } catch (StateUnavailableException e) {
-      keys.rollback();
-      throw e;
-    }
-    keys.commit();
-    return true;
-  }
-
-  /** Copies what follows the key in a wakeup, for a task whose tables have other numbers. */
-  static void copyWakeupEntry(Decoder source, Encoder target, int[] tableNumbers) {
-    Entry entry = ENTRY_CODEC.decode(source);
-    writeWakeupEntry(tableNumbers[entry.deadlineTable], entry.encodedName, target);
-  }
-
-  /** Returns whether {@code suffix}, as the rest of a wakeup, names a deadline of {@code key}. */
-  public static boolean hasDeadline(TaskState state, Bytes key, Bytes suffix) {
-    try {
-      Entry entry = ENTRY_CODEC.decode(new Decoder(suffix));
-      if (!state.getTableNames().get(entry.deadlineTable).startsWith(TABLE_PREFIX)) {
-        return false;
-      }
-      Encoder storeKey = state.beginKey(entry.deadlineTable);
-      REMAINING_BYTES.encode(key, storeKey);
-      storeKey.writeBytes(entry.encodedName);
-      return state.containsEntry(storeKey);
-    } catch (DecodingException | IndexOutOfBoundsException _) {
-      return false;
-    }
-  }
-
-  /** Writes what follows the key in a wakeup. */
-  private static void writeWakeupEntry(int deadlineTable, Bytes encodedName, Encoder target) {
-    ENTRY_CODEC.encode(new Entry(deadlineTable, encodedName), target);
-  }
-
-  Ttl openTtl(
-      Kind kind,
-      String stageName,
-      String stateName,
-      Duration ttl,
-      IntFunction<AccessHistory> historiesByTable) {
-    if (queue == null) {
-      queue = new WakeupQueue(state, QUEUE_NAME);
-      state.openTable(REPAIRED_TABLE);
-    }
-    int table = getDeadlineTable(kind, stageName, stateName).open();
-    return new ActiveTtl(table, ttl.toMillis(), historiesByTable.apply(table));
-  }
-
-  /**
-   * Returns null unless the state has had a time to live. A deadline outlives an entry that user
-   * code removes, and must not pass to a new entry of the same name.
-   */
-  @Nullable Ttl findRemovedTtl(Kind kind, String stageName, String stateName) {
-    TaskState.Table table = getDeadlineTable(kind, stageName, stateName);
-    if (!table.exists()) {
-      return null;
-    }
-    return (encodedName, isPresent, write) -> {
-      var entry = new Entry(table.getNumber(), Bytes.wrap(encodedName));
-      if (!ReplayRules.UNREPAIRED_DEADLINES.isActive()
-          && selectDeadline(entry).getRaw() != null
-          && !isPresent.getAsBoolean()) {
-        selectDeadline(entry).remove();
-      }
-      write.run();
+    return (array, keyOffset, keyLength, valueOffset, _) -> {
+      int table = (int) new Decoder(new Bytes(array, keyOffset, keyLength)).readVarLong();
+      long deadlineMs =
+          expiringTables.get(table) ? Deadlines.readDeadline(array, valueOffset) : Deadlines.NEVER;
+      return deadlineMs == Deadlines.NEVER ? DeadlineReader.NEVER : deadlineMs;
     };
-  }
-
-  private TaskState.Table getDeadlineTable(Kind kind, String stageName, String stateName) {
-    return state.getTable(getTablePrefix(kind, stageName) + stateName);
-  }
-
-  private static String getTablePrefix(Kind kind, String stageName) {
-    return TABLE_PREFIX + kind.name() + "/" + stageName + "/";
-  }
-
-  private void expireEntry(Entry entry, long timeMs, boolean isJoinQueue) {
-    Long deadlineMs = selectDeadline(entry).get(Codecs.LONG);
-    if (deadlineMs == null) {
-      return;
-    }
-    // A join's wakeup is in the other queue if an earlier release or version has added it.
-    if (deadlineMs > timeMs || (!isJoinQueue && isJoinEntry(entry))) {
-      addWakeup(deadlineMs, entry);
-    } else {
-      state.remove();
-      removersByTable
-          .computeIfAbsent(entry.deadlineTable, this::createRemover)
-          .accept(entry.encodedName);
-    }
-  }
-
-  private Consumer<Bytes> createRemover(int deadlineTable) {
-    String[] parts = state.getTableNames().get(deadlineTable).split("/", 4);
-    var stage = new StageState(state, parts[2], keys, this);
-    String name = parts[3];
-    return switch (Kind.valueOf(parts[1])) {
-      case VALUE -> {
-        var value =
-            stage.getHandle(new ValueState.Descriptor<>(name, REMAINING_BYTES, Bytes.EMPTY));
-        yield _ -> value.clear();
-      }
-      case MAP ->
-          stage.getHandle(new MapState.Descriptor<>(name, REMAINING_BYTES, REMAINING_BYTES))
-              ::remove;
-      case LIST -> {
-        var list = stage.openList(new ListState.Descriptor<>(name, REMAINING_BYTES));
-        yield position -> list.removeAt(Codecs.LONG.decode(new Decoder(position)));
-      }
-      case BLOB -> stage.getHandle(new BlobState.Descriptor<>(name, REMAINING_BYTES))::remove;
-    };
-  }
-
-  private void addWakeup(long dueTimeMs, Entry entry) {
-    wakeup.clear();
-    keys.appendWakeupKey(wakeup);
-    ENTRY_CODEC.encode(entry, wakeup);
-    selectQueue(entry).add(dueTimeMs, wakeup);
-  }
-
-  private WakeupQueue selectQueue(Entry entry) {
-    if (!isJoinEntry(entry)) {
-      return Objects.requireNonNull(queue);
-    }
-    if (joinQueue == null) {
-      joinQueue = new WakeupQueue(state, JOIN_QUEUE_NAME);
-    }
-    return joinQueue;
-  }
-
-  private boolean isJoinEntry(Entry entry) {
-    for (String prefix : joinTablePrefixes) {
-      if (state.getTableName(entry.deadlineTable).startsWith(prefix)) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  private TaskState selectDeadline(Entry entry) {
-    encodeDeadlineKey(entry);
-    return state;
-  }
-
-  private Encoder encodeDeadlineKey(Entry entry) {
-    Encoder key = keys.beginKey(entry.deadlineTable);
-    key.writeBytes(entry.encodedName);
-    return key;
   }
 }

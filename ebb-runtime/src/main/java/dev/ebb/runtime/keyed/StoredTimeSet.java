@@ -41,17 +41,28 @@ record StoredTimeSet(TaskState state, int table) {
     }
   }
 
-  /** Returns the earliest time, or {@link Long#MAX_VALUE} if the set is empty. */
-  long findFirst() {
-    long node = 0;
-    for (int level = LEVEL_COUNT - 1; level >= 0; level--) {
-      long children = selectNode(level, node).getOrDefault(Codecs.LONG, 0L);
-      if (children == 0) {
+  /**
+   * Returns the earliest time, or {@link Long#MAX_VALUE} if the set is empty. The search starts at
+   * {@code lowerBoundMs}, before which the set has no time.
+   */
+  long findFirst(long lowerBoundMs) {
+    long node = Math.min(lowerBoundMs, MAX_TIME_MS);
+    long children = 0;
+    int level = -1;
+    while (children == 0) {
+      if (++level == LEVEL_COUNT) {
         return Long.MAX_VALUE;
       }
-      node = (node << BITS_PER_LEVEL) | Long.numberOfTrailingZeros(children);
+      node >>>= BITS_PER_LEVEL;
+      children = selectNode(level, node).getOrDefault(Codecs.LONG, 0L);
     }
-    return node;
+    while (true) {
+      node = (node << BITS_PER_LEVEL) | Long.numberOfTrailingZeros(children);
+      if (--level < 0) {
+        return node;
+      }
+      children = selectNode(level, node).getExisting(Codecs.LONG);
+    }
   }
 
   private static long getBit(long child) {

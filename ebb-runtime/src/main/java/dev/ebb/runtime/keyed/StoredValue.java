@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * The column and the table are each created by their first write, so a state whose values are all
  * of one kind never looks for the other, and large values can be written without a read.
  */
-class StoredValue<V> implements ValueState<V> {
+class StoredValue<V> implements ValueState<V>, Prefetchable {
   private static final ClassCopies<?> TAGGED_VALUES =
       new ClassCopies<>(MethodHandles.lookup(), StoredValue.class, TaggedValueTemplate.class);
 
@@ -126,7 +126,8 @@ class StoredValue<V> implements ValueState<V> {
   }
 
   /** Hints at the current key's own entry. Rows are prefetched by {@link BatchKeys}. */
-  void prefetch() {
+  @Override
+  public void prefetch() {
     if (table.exists()) {
       selectOwnEntry().addPrefetch(0);
     }

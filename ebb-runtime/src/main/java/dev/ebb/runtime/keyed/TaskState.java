@@ -133,9 +133,16 @@ public final class TaskState {
   }
 
   public <V> @Nullable V get(Codec<V> codec) {
-    if (!readValue()) {
-      return null;
-    }
+    return readInto(value) ? decodeValue(codec) : null;
+  }
+
+  /** Returns the stored bytes, which are valid until the next get or put. */
+  @Nullable Encoder findValue() {
+    return readInto(value) ? value : null;
+  }
+
+  /** Decodes the result of {@link #findValue}. */
+  <V> V decodeValue(Codec<V> codec) {
     decoder.reset(value.getArray(), 0, value.getSize());
     return codec.decode(decoder);
   }
@@ -146,9 +153,18 @@ public final class TaskState {
     return readRange(otherKey, 0, new byte[0], 0) >= 0;
   }
 
+  /** Replaces the content of {@code target} with the stored bytes, if there are any. */
+  boolean readInto(Encoder target) {
+    try {
+      return store.get(key, target);
+    } catch (StateUnavailableException e) {
+      throw recordMiss(e);
+    }
+  }
+
   /** Returns a copy of the stored bytes. */
   public byte @Nullable [] getRaw() {
-    return readValue() ? value.toByteArray() : null;
+    return readInto(value) ? value.toByteArray() : null;
   }
 
   public <V> V getOrDefault(Codec<V> codec, V defaultValue) {
@@ -220,14 +236,6 @@ public final class TaskState {
   public StateUnavailableException recordMiss(StateUnavailableException newMiss) {
     miss = newMiss;
     return newMiss;
-  }
-
-  private boolean readValue() {
-    try {
-      return store.get(key, value);
-    } catch (StateUnavailableException e) {
-      throw recordMiss(e);
-    }
   }
 
   private int readRange(Encoder storeKey, int offset, byte[] target, int length) {

@@ -1,9 +1,12 @@
 package dev.ebb.runtime.keyed;
 
+import static dev.ebb.runtime.keyed.StateExpiry.REMAINING_BYTES;
+
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Encoder;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -53,48 +56,67 @@ final class WakeupQueue {
 
   /** Like {@link #getEarliestDueTimeMs}, but exact. It must not follow uncommitted writes. */
   long findEarliestDueTimeMs() {
-    earliestDueTimeMs = dueTimes.findFirst();
+    earliestDueTimeMs = dueTimes.findFirst(0);
     return earliestDueTimeMs;
   }
 
   void add(long dueTimeMs, Encoder wakeup) {
+    addAll(dueTimeMs, List.of(wakeup.asBytes()));
+  }
+
+  /** The chunks do not depend on how the wakeups are divided among the calls. */
+  void addAll(long dueTimeMs, List<Bytes> wakeups) {
     Bucket stored = selectBucket(dueTimeMs).get(BUCKET_CODEC);
     Bucket bucket = stored == null ? EMPTY_BUCKET : stored;
     int endChunk = bucket.endChunk;
     tail.clear();
-    if (bucket.tail.length() < CHUNK_BYTES) {
-      tail.writeRaw(bucket.tail.array(), bucket.tail.offset(), bucket.tail.length());
-    } else {
-      selectChunk(dueTimeMs, endChunk++).put(Codecs.BYTES, bucket.tail);
+    REMAINING_BYTES.encode(bucket.tail, tail);
+    for (Bytes wakeup : wakeups) {
+      if (tail.getSize() >= CHUNK_BYTES) {
+        selectChunk(dueTimeMs, endChunk++).put(Codecs.BYTES, tail.asBytes());
+        tail.clear();
+      }
+      REMAINING_BYTES.encode(wakeup, tail);
     }
-    tail.writeRaw(wakeup.getArray(), 0, wakeup.getSize());
     selectBucket(dueTimeMs)
         .put(BUCKET_CODEC, new Bucket(bucket.firstChunk, endChunk, tail.asBytes()));
     if (stored == null) {
       dueTimes.add(dueTimeMs);
     }
+    expectWakeup(dueTimeMs);
+  }
+
+  /** Has {@link #getEarliestDueTimeMs} cover a wakeup that will be added before the next search. */
+  void expectWakeup(long dueTimeMs) {
     earliestDueTimeMs = Math.min(earliestDueTimeMs, dueTimeMs);
   }
 
-  /** Removes and returns the first chunk, if it is due. It must begin a transaction. */
-  @Nullable Chunk takeDueChunk(long nowMs) {
+  /**
+   * Removes and joins the first chunks of one time, if that is due. It must begin a transaction.
+   */
+  @Nullable Chunk takeDueChunks(long nowMs, int maxChunkCount) {
     if (earliestDueTimeMs <= nowMs) {
-      earliestDueTimeMs = dueTimes.findFirst();
+      earliestDueTimeMs = dueTimes.findFirst(earliestDueTimeMs);
     }
     long dueTimeMs = earliestDueTimeMs;
     if (dueTimeMs > nowMs) {
       return null;
     }
     Bucket bucket = selectBucket(dueTimeMs).getExisting(BUCKET_CODEC);
-    if (bucket.firstChunk == bucket.endChunk) {
+    var wakeups = new Encoder();
+    int endChunk = Math.min(bucket.firstChunk + maxChunkCount, bucket.endChunk);
+    for (int chunk = bucket.firstChunk; chunk < endChunk; chunk++) {
+      REMAINING_BYTES.encode(selectChunk(dueTimeMs, chunk).getExisting(Codecs.BYTES), wakeups);
       state.remove();
-      dueTimes.remove(dueTimeMs);
-      return new Chunk(dueTimeMs, bucket.tail);
     }
-    state.put(BUCKET_CODEC, new Bucket(bucket.firstChunk + 1, bucket.endChunk, bucket.tail));
-    Bytes wakeups = selectChunk(dueTimeMs, bucket.firstChunk).getExisting(Codecs.BYTES);
-    state.remove();
-    return new Chunk(dueTimeMs, wakeups);
+    if (endChunk - bucket.firstChunk == maxChunkCount) {
+      selectBucket(dueTimeMs).put(BUCKET_CODEC, new Bucket(endChunk, bucket.endChunk, bucket.tail));
+    } else {
+      REMAINING_BYTES.encode(bucket.tail, wakeups);
+      selectBucket(dueTimeMs).remove();
+      dueTimes.remove(dueTimeMs);
+    }
+    return new Chunk(dueTimeMs, wakeups.asBytes());
   }
 
   /** Passes the wakeups that are due at {@code dueTimeMs} to {@code consumer}, chunk by chunk. */

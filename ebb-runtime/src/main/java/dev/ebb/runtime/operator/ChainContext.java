@@ -129,7 +129,10 @@ final class ChainContext {
                 upgrade != null
                     ? upgrade.getKeyForm()
                     : StateUpgrade.readKeyForm(state, topology.layout(), keyType));
-    expiry = keys == null ? null : new StateExpiry(state, keys, () -> timeMs);
+    expiry = keys == null ? null : new StateExpiry(state, keys, () -> timeMs, this::hashCurrentKey);
+    if (expiry != null && !isSpeculative) {
+      expiry.reportTables();
+    }
   }
 
   List<SourceTable.Entry> listSources() {
@@ -138,7 +141,8 @@ final class ChainContext {
 
   /** See {@link StateUpgrade#continueWork}. */
   boolean continueUpgrade(BooleanSupplier shouldYield) {
-    return upgrade == null || upgrade.continueWork(expiry, shouldYield);
+    return upgrade == null
+        || upgrade.continueWork(expiry == null ? null : expiry.getQueued(), shouldYield);
   }
 
   /**
@@ -259,11 +263,17 @@ final class ChainContext {
 
   /** Returns the position of the timer for {@code timerTimeMs} of a key of {@code stage}. */
   long getTimerPosition(Stage stage, Object key, long timerTimeMs) {
-    int keyHash =
-        UserCode.tryCall(() -> shardSelector.computeHash(Objects.requireNonNull(keyType), key))
-            .orElse(0);
     return RecordPositions.derivePosition(
-        RecordPositions.Origin.TIMER.createPosition(stage.index(), keyHash), timerTimeMs);
+        RecordPositions.Origin.TIMER.createPosition(stage.index(), hashKey(key)), timerTimeMs);
+  }
+
+  private int hashCurrentKey() {
+    return hashKey(getKeys().getCurrent());
+  }
+
+  private int hashKey(Object key) {
+    return UserCode.tryCall(() -> shardSelector.computeHash(Objects.requireNonNull(keyType), key))
+        .orElse(0);
   }
 
   void setInputPosition(long parent, long firstIndex) {

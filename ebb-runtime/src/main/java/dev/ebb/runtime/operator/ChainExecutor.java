@@ -158,6 +158,9 @@ public final class ChainExecutor {
 
   /** Sets the revision that the following blocks run with. */
   public void setRevision(Revision revision) {
+    if (revision != chain.revision) {
+      Arrays.stream(operators).forEach(Operator::onRevisionChanged);
+    }
     chain.revision = revision;
     if (!watermarks.matchesReplayRules()) {
       watermarks = new ChainWatermarks(chain, operators);
@@ -273,6 +276,9 @@ public final class ChainExecutor {
     if (!chain.isSpeculative) {
       for (Operator operator : operators) {
         operator.collectCounts(counters::addCount);
+      }
+      if (chain.expiry != null) {
+        chain.expiry.finishBlock();
       }
     }
   }
@@ -392,6 +398,9 @@ public final class ChainExecutor {
     }
     if (!chain.isSpeculative) {
       prepareBlock();
+    } else if (chain.expiry != null) {
+      chain.expiry.advanceTime(chain.timeMs);
+      chain.expiry.advanceJoinTime(chain.timeMs);
     }
     if (!chain.continueUpgrade(shouldYield)) {
       return false;
@@ -426,6 +435,9 @@ public final class ChainExecutor {
       Arrays.stream(operators).forEach(Operator::loadState);
       chain.output.getQueues().forEach(OutputQueue::loadBounds);
       counters.loadTotals();
+      if (chain.expiry != null) {
+        chain.expiry.loadState();
+      }
       isLoaded = true;
     }
     chain.output.getQueues().forEach(OutputQueue::releaseRecords);
@@ -512,7 +524,8 @@ public final class ChainExecutor {
         || (chain.upgrade != null && chain.upgrade.hasWork())) {
       return 0;
     }
-    return Math.min(getEarliestTimerMs(), watermarks.getWakeupTimeMs());
+    long expiryTimeMs = chain.expiry == null ? Long.MAX_VALUE : chain.expiry.getWakeupTimeMs();
+    return Math.min(Math.min(getEarliestTimerMs(), expiryTimeMs), watermarks.getWakeupTimeMs());
   }
 
   /** See {@link TaskProgress#loadingTables}. */
@@ -545,9 +558,10 @@ public final class ChainExecutor {
     return chain.topology.callInForm(combineStages::takeSnapshot);
   }
 
-  /** Returns a time before which no state expires, and no timer of the task's time is due. */
+  /** Returns a time before which no queued expiry, and no timer of the task's time is due. */
   private long getEarliestTimerMs() {
-    long earliest = chain.expiry == null ? Long.MAX_VALUE : chain.expiry.getWakeupTimeMs();
+    long earliest =
+        chain.expiry == null ? Long.MAX_VALUE : chain.expiry.getQueued().getWakeupTimeMs();
     for (Operator operator : operators) {
       earliest = Math.min(earliest, operator.getWakeupTimeMs());
     }
@@ -558,7 +572,7 @@ public final class ChainExecutor {
   private boolean fireOverdueTimers(BooleanSupplier shouldYield) {
     for (long dueMs = getEarliestTimerMs(); dueMs < chain.timeMs; dueMs = getEarliestTimerMs()) {
       chain.timerClockMs = dueMs;
-      if (deleteExpiredEntries()) {
+      if (expireEntries()) {
         return true;
       }
       for (Operator operator : operators) {
@@ -571,8 +585,9 @@ public final class ChainExecutor {
     return false;
   }
 
-  private boolean deleteExpiredEntries() {
-    return chain.expiry != null && chain.expiry.deleteExpiredEntries(chain.timerClockMs);
+  /** Returns true if it has deleted a batch of entries, after which more may be due. */
+  private boolean expireEntries() {
+    return chain.expiry != null && chain.expiry.expireEntries(chain.timerClockMs);
   }
 
   private boolean fireTimers(BooleanSupplier shouldYield) {
@@ -583,7 +598,7 @@ public final class ChainExecutor {
     }
     if (abandonedRecords.releaseNextRecord()
         || (!chain.follows(ReplayRules.UNFIRED_OVERDUE_TIMERS) && fireOverdueTimers(shouldYield))
-        || deleteExpiredEntries()) {
+        || expireEntries()) {
       return true;
     }
     long requestCount = chain.getWatermarkRequestCount();
@@ -600,7 +615,7 @@ public final class ChainExecutor {
         watermark.publishTime(operatorsByStage);
       }
     }
-    if (chain.expiry != null && chain.expiry.deleteJoinEntries(watermarks.getJoinTimeMs())) {
+    if (chain.expiry != null && chain.expiry.expireJoinEntries(watermarks.getJoinTimeMs())) {
       return true;
     }
     return chain.getWatermarkRequestCount() > requestCount; // Earlier stages have not seen it.

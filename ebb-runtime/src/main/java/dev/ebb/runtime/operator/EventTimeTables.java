@@ -3,6 +3,7 @@ package dev.ebb.runtime.operator;
 import dev.ebb.api.EventTimeSettings;
 import dev.ebb.api.Stage;
 import dev.ebb.runtime.eventtime.SourceTable;
+import dev.ebb.runtime.keyed.ExpiryClock;
 import dev.ebb.runtime.watermark.compat.WatermarkBroadcaster;
 import java.math.BigInteger;
 import java.util.List;
@@ -10,13 +11,17 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 
-/** The tables in which a task tracks event time. Each has one value, which belongs to no key. */
+/**
+ * The tables in which a task tracks event time and expiry. Each has one value, which belongs to no
+ * key.
+ */
 public final class EventTimeTables {
   private EventTimeTables() {}
 
   public static boolean containsTable(String tableName) {
     return tableName.equals(SourceTable.TABLE_NAME)
         || tableName.startsWith(InputConfirmation.TABLE_PREFIX)
+        || ExpiryClock.containsTable(tableName)
         || tableName.startsWith(EventTimeSource.TABLE_PREFIX)
         || tableName.startsWith(WatermarkMerger.TABLE_PREFIX)
         || tableName.startsWith(WatermarkBroadcaster.TABLE_PREFIX);
@@ -47,6 +52,9 @@ public final class EventTimeTables {
     int divisor = BigInteger.valueOf(shardCount).gcd(BigInteger.valueOf(oldShardCount)).intValue();
     Map<Integer, byte[]> values = new TreeMap<>(valuesByOldShard);
     values.keySet().removeIf(old -> old % divisor != shard % divisor);
+    if (ExpiryClock.containsTable(tableName)) {
+      return Optional.of(ExpiryClock.mergeStoredValues(values, oldShardCount));
+    }
     if (tableName.startsWith(EventTimeSource.TABLE_PREFIX)) {
       var inherited = new TreeMap<>(values);
       inherited.keySet().removeIf(old -> old % shardCount != shard);

@@ -49,6 +49,7 @@ sealed class KeyedOperator extends Operator implements KeyedContext<Object, Obje
     keys = chain.getKeys();
     state = new StageState(chain.state, stage.name(), keys, Objects.requireNonNull(chain.expiry));
     timers = new StageTimers(chain.state, stage.name(), keys);
+    timers.enableBuffer();
     if (chain.upgrade != null) {
       chain.upgrade.addTimers(stage.name(), timers);
     }
@@ -87,6 +88,11 @@ sealed class KeyedOperator extends Operator implements KeyedContext<Object, Obje
     } else {
       keys.commit();
     }
+  }
+
+  @Override
+  void onRevisionChanged() {
+    state.clearHandles();
   }
 
   @Override
@@ -278,7 +284,24 @@ sealed class KeyedOperator extends Operator implements KeyedContext<Object, Obje
     nextWakeupIndex = 0;
     keys.clear(); // Timers fire only when no record is left in the chain.
     due.forEach(wakeup -> keys.add(wakeup.key()));
+    prefetchTimers();
     return true;
+  }
+
+  private void prefetchTimers() {
+    boolean hasOwnEntries = state.hasOwnEntries();
+    try {
+      for (int index = 0; index < wakeups.size(); index++) {
+        keys.select(index);
+        timers.prefetchTimer(wakeups.get(index));
+        if (hasOwnEntries) {
+          state.prefetchOwnEntries();
+        }
+      }
+    } catch (Exception | AssertionError | StackOverflowError ignored) {
+      // If a key's codec is at fault, its timer fails too.
+    }
+    store.runPrefetches();
   }
 
   private void fireNextTimer() {
@@ -315,6 +338,10 @@ sealed class KeyedOperator extends Operator implements KeyedContext<Object, Obje
       abortCall();
       keys.select(nextWakeupIndex);
       timers.remove(timeMs);
+      if (function instanceof Stage.WindowProvider windows
+          && !(getKey() instanceof UnreadableKey)) {
+        windows.skipWindow(timeMs, this);
+      }
       chain.deadLetters.addTimer(stage, getKey(), timeMs, e, checksum);
     }
   }

@@ -89,6 +89,9 @@ abstract class Operator implements Context<Object>, CallSite {
   /** Reads what the stage must know before a new executor makes any call. */
   void loadState() {}
 
+  /** Precedes a block that another revision has first run than the previous block. */
+  void onRevisionChanged() {}
+
   /** Returns true if it has stored the record at {@code index} for a later call. */
   boolean tryHoldRecord(RecordBatch batch, int index) {
     return false;

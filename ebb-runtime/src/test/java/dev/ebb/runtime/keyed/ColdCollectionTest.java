@@ -78,9 +78,17 @@ class ColdCollectionTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"scan", "small cache", "shuffled", "remove"})
-  void readsColdMap(String operation) {
-    List<String> elements = createElements(60);
+  @CsvSource({
+    "scan,60",
+    "small cache,60",
+    "shuffled,60",
+    "remove,60",
+    "scan,120",
+    "shuffled,120",
+    "remove,120"
+  })
+  void readsColdMap(String operation, int elementLength) {
+    List<String> elements = createElements(elementLength);
     openStage();
     elements.forEach(element -> runCall(state -> state.getHandle(MAP).put(element, element)));
     states.failOver(operation.equals("small cache") ? 1 << 20 : 64 << 20);
@@ -101,8 +109,11 @@ class ColdCollectionTest {
           }
         });
 
-    assertThat(read).isEqualTo(operation.equals("shuffled") ? shuffled : elements);
-    assertThat(states.getWaitCount()).isBetween(1, MAX_WAIT_COUNT);
+    assertThat(operation.equals("shuffled") ? read : read.stream().sorted().toList())
+        .isEqualTo(operation.equals("shuffled") ? shuffled : elements);
+    // A large value is read after its bucket.
+    int entriesPerRead = elementLength > MapBucket.MAX_VALUE_BYTES ? 2 : 1;
+    assertThat(states.getWaitCount()).isBetween(1, entriesPerRead * MAX_WAIT_COUNT);
   }
 
   /** The store finds these by their position alone, which takes more waits than a named window. */
@@ -137,6 +148,7 @@ class ColdCollectionTest {
             switch (operation) {
               case "hashed" -> assertLength(state.getHandle(named), names.get(index));
               case "ascending" -> assertLength(state.getHandle(numbered), index);
+              case "deadlines" -> assertLength(state.getHandle(expiring), names.get(index));
               case "descending" ->
                   assertLength(state.getHandle(numbered), ELEMENT_COUNT - 1 - index);
               default -> write.accept(state, index);
@@ -182,7 +194,7 @@ class ColdCollectionTest {
     TaskState state = states.getState();
     keys = new BatchKeys(state, new CanonicalKeys(state, (Codec<Object>) (Codec<?>) Codecs.STRING));
     keys.select(keys.add("key"));
-    stage = new StageState(state, "stage", keys, new StateExpiry(state, keys, () -> 0));
+    stage = new StageState(state, "stage", keys, new StateExpiry(state, keys, () -> 0, () -> 0));
     timers = new StageTimers(state, "stage", keys);
   }
 

@@ -55,7 +55,7 @@ class ColdRewriteTest {
       states.failOver(4 << 20);
       openVersion(first.describeAgain(first.layout()));
       for (int step = 0; step < KEY_COUNT; step++) {
-        states.runUntilAvailable(() -> upgrade.continueWork(expiry, () -> true));
+        states.runUntilAvailable(() -> upgrade.continueWork(expiry.getQueued(), () -> true));
       }
     } while (upgrade.isRewriting());
 
@@ -97,7 +97,7 @@ class ColdRewriteTest {
     state.getSchemas().setLayout(topology.layout());
     upgrade = StateUpgrade.open(state, topology, KEY_TYPE, () -> 0);
     keys = new BatchKeys(state, upgrade.getKeyForm());
-    expiry = new StateExpiry(state, keys, () -> 0);
+    expiry = new StateExpiry(state, keys, () -> 0, () -> 0);
     stage = new StageState(state, "stage", keys, expiry);
   }
 

@@ -229,7 +229,7 @@ class LegacyKeysTest {
             state,
             StateUpgrade.readKeyForm(
                 state, LegacyVersions.FIRST_VERSION.layout(), LegacyVersions.STRING_KEY));
-    expiry = new StateExpiry(state, keys, () -> timeMs);
+    expiry = new StateExpiry(state, keys, () -> timeMs, () -> 0);
     stage = new StageState(state, "stage", keys, expiry);
     timers = new StageTimers(state, "stage", keys);
   }
@@ -244,7 +244,7 @@ class LegacyKeysTest {
     timeMs += durationMs;
     states.runUntilAvailable(
         () -> {
-          while (expiry.deleteExpiredEntries(timeMs)) {
+          while (expiry.expireEntries(timeMs)) {
             keys.clear();
           }
         });

@@ -33,7 +33,7 @@ class StageStateTest {
   private final TaskState taskState = TaskStates.openEmptyState();
   private final BatchKeys keys = createKeys();
   private final StageState state =
-      new StageState(taskState, "stage", keys, new StateExpiry(taskState, keys, () -> 0));
+      new StageState(taskState, "stage", keys, new StateExpiry(taskState, keys, () -> 0, () -> 0));
   private final Random random = new Random(1);
 
   @Test
@@ -152,7 +152,8 @@ class StageStateTest {
   @Test
   void separatesKeysStagesAndKinds() {
     StageState otherStage =
-        new StageState(taskState, "other", keys, new StateExpiry(taskState, keys, () -> 0));
+        new StageState(
+            taskState, "other", keys, new StateExpiry(taskState, keys, () -> 0, () -> 0));
     keys.select(keys.add("a"));
     state.getHandle(VALUE).set(5);
 

@@ -31,6 +31,7 @@ class StageTimersTest {
   @ParameterizedTest
   @ValueSource(ints = {3, 30, 3000})
   void firesEachTimerOnceInOrderOfTime(int keyCount) {
+    timers.enableBuffer();
     var random = new Random(1);
     var pending = new ArrayList<Timer>();
     long nowMs = START_MS;
@@ -86,10 +87,16 @@ class StageTimersTest {
 
   @Test
   void forgetsTimerThatWasRolledBack() {
-    addTimer(new Timer(0, START_MS + 5), START_MS);
+    timers.enableBuffer();
+    var committed = new Timer(1, START_MS + 5);
+    addTimer(committed, START_MS);
+    keys.commit();
+    keys.rollback();
+    addTimer(new Timer(0, START_MS + 4), START_MS);
     keys.rollback();
 
-    assertThat(fireAll(START_MS + 10)).isEmpty();
+    assertThat(timers.findEarliestDueTimeMs()).isEqualTo(committed.timeMs);
+    assertThat(fireAll(START_MS + 10)).containsExactly(committed);
   }
 
   @Test

@@ -6,7 +6,7 @@ import dev.ebb.api.state.MapState;
 import dev.ebb.api.state.ValueState;
 import dev.ebb.runtime.graph.ConstantScanner;
 import dev.ebb.runtime.graph.StateFinder;
-import dev.ebb.runtime.keyed.IndexedMap;
+import dev.ebb.runtime.keyed.IterableMap;
 import dev.ebb.runtime.keyed.StageState;
 import java.time.temporal.Temporal;
 import java.util.ArrayList;
@@ -114,28 +114,30 @@ record StateFormatter(StageState state) {
   }
 
   private <M, V> Object readMap(MapState.Descriptor<M, V> descriptor) {
-    var map = (IndexedMap<M, V>) state.getHandle(descriptor);
+    var map = (IterableMap<M, V>) state.getHandle(descriptor);
     if (map.size() > MAX_ELEMENT_COUNT) {
       return Map.of("size", map.size());
     }
     var entries = new ArrayList<Map<String, @Nullable Object>>();
     var valuesByText = new LinkedHashMap<String, @Nullable Object>();
-    long sizeBytes = 0;
-    for (int index = 0; index < map.size(); index++) {
-      M key = map.getKey(index);
-      V value = map.get(key);
-      sizeBytes += descriptor.keyCodec().toByteArray(key).length;
-      sizeBytes += value == null ? 0 : descriptor.valueCodec().toByteArray(value).length;
-      if (sizeBytes > MAX_COLLECTION_BYTES) {
-        return Map.of("size", map.size());
-      }
-      var entry = new LinkedHashMap<String, @Nullable Object>();
-      entry.put("key", key);
-      entry.put("value", value);
-      entries.add(entry);
-      if (isScalar(key)) {
-        valuesByText.put(key.toString(), value);
-      }
+    long[] sizeBytes = {0};
+    boolean isComplete =
+        map.visitKeys(
+            key -> {
+              V value = map.get(key);
+              sizeBytes[0] += descriptor.keyCodec().toByteArray(key).length;
+              sizeBytes[0] += value == null ? 0 : descriptor.valueCodec().toByteArray(value).length;
+              var entry = new LinkedHashMap<String, @Nullable Object>();
+              entry.put("key", key);
+              entry.put("value", value);
+              entries.add(entry);
+              if (isScalar(key)) {
+                valuesByText.put(key.toString(), value);
+              }
+              return sizeBytes[0] <= MAX_COLLECTION_BYTES;
+            });
+    if (!isComplete) {
+      return Map.of("size", map.size());
     }
     return valuesByText.size() == entries.size() ? valuesByText : entries;
   }

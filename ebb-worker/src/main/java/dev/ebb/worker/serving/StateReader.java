@@ -3,6 +3,7 @@ package dev.ebb.worker.serving;
 import dev.ebb.api.KeyType;
 import dev.ebb.api.Stage;
 import dev.ebb.cluster.TaskId;
+import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.deploy.PipelineVersions;
 import dev.ebb.runtime.graph.Topology;
 import dev.ebb.runtime.keyed.BatchKeys;
@@ -28,13 +29,16 @@ import java.util.function.Function;
 
 /** Reads one key's state for an operator. */
 public final class StateReader {
+  private final EventLoop loop;
   private final PipelineVersions versions;
   private final TaskTable table;
   private final ReadBarrier barrier;
 
   private record Query(Topology topology, Stage stage, Object key, TaskId task) {}
 
-  public StateReader(PipelineVersions versions, TaskTable table, ReadBarrier barrier) {
+  public StateReader(
+      EventLoop loop, PipelineVersions versions, TaskTable table, ReadBarrier barrier) {
+    this.loop = loop;
     this.versions = versions;
     this.table = table;
     this.barrier = barrier;
@@ -111,7 +115,7 @@ public final class StateReader {
     return new Query(topology, stage, key, new TaskId(chain, shard));
   }
 
-  private static StateResult readKeyState(Query query, Task task) {
+  private StateResult readKeyState(Query query, Task task) {
     try {
       return query.topology.callInForm(() -> readStates(query, task));
     } catch (StateUnavailableException e) {
@@ -130,7 +134,7 @@ public final class StateReader {
         "cannot read the state of stage '" + stage.name() + "': " + UserCode.copyFailure(failure));
   }
 
-  private static StateResult readStates(Query query, Task task) {
+  private StateResult readStates(Query query, Task task) {
     Stage stage = query.stage;
     KeyType<Object> keyType = Objects.requireNonNull(stage.keyType());
     // Reading a state that was never written must create no table.
@@ -140,8 +144,13 @@ public final class StateReader {
         new BatchKeys(
             taskState, StateUpgrade.readKeyForm(taskState, query.topology.layout(), keyType));
     keys.select(keys.add(query.key));
-    var state =
-        new StageState(taskState, stage.name(), keys, new StateExpiry(taskState, keys, () -> 0));
+    var expiry =
+        new StateExpiry(
+            taskState, keys, () -> 0, () -> new ShardSelector().computeHash(keyType, query.key));
+    expiry.setJoinNames(stage.isJoin() ? List.of(stage.name()) : List.of());
+    expiry.loadState();
+    expiry.advanceTime(loop.getWallTimeMs()); // An idle task's own time lags.
+    var state = new StageState(taskState, stage.name(), keys, expiry);
     return new StateResult.Found(
         new StateFormatter(state).readStates(((Stage.KeyedProcess) stage.operation()).function()));
   }

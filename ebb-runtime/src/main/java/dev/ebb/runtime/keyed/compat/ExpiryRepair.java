@@ -4,7 +4,7 @@ import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
-import dev.ebb.runtime.keyed.StateExpiry;
+import dev.ebb.runtime.keyed.QueuedExpiry;
 import dev.ebb.runtime.keyed.TaskState;
 import dev.ebb.state.PrefixScan;
 import java.util.ArrayDeque;
@@ -28,14 +28,14 @@ final class ExpiryRepair {
     isFinished = !hasUnrepairedDeadlines(state.getTableNames());
     // A deadline gets a new wakeup when it leaves a legacy table.
     state.getTableNames().stream()
-        .filter(name -> name.startsWith(StateExpiry.TABLE_PREFIX) && !LegacyTables.isLegacy(name))
+        .filter(name -> name.startsWith(QueuedExpiry.TABLE_PREFIX) && !LegacyTables.isLegacy(name))
         .forEach(tableNames::add);
   }
 
   /** Returns whether a task with {@code tableNames} may have a deadline without a wakeup. */
   static boolean hasUnrepairedDeadlines(List<String> tableNames) {
-    return !tableNames.contains(StateExpiry.REPAIRED_TABLE)
-        && tableNames.stream().anyMatch(name -> name.startsWith(StateExpiry.TABLE_PREFIX));
+    return !tableNames.contains(QueuedExpiry.REPAIRED_TABLE)
+        && tableNames.stream().anyMatch(name -> name.startsWith(QueuedExpiry.TABLE_PREFIX));
   }
 
   boolean hasWork() {
@@ -43,18 +43,18 @@ final class ExpiryRepair {
   }
 
   /** Takes a short step in a transaction of its own. */
-  void runStep(StateExpiry expiry) {
+  void runStep(QueuedExpiry expiry) {
     if (scan != null && !scan.isFinished()) {
       scan.runStep(deadline -> restoreWakeup(deadline, expiry));
     } else if (!tableNames.isEmpty()) {
       scan = new TableScan(state, tableNames.removeFirst());
     } else {
-      state.openTable(StateExpiry.REPAIRED_TABLE);
+      state.openTable(QueuedExpiry.REPAIRED_TABLE);
       isFinished = true;
     }
   }
 
-  private boolean restoreWakeup(PrefixScan.Entry deadline, StateExpiry expiry) {
+  private boolean restoreWakeup(PrefixScan.Entry deadline, QueuedExpiry expiry) {
     var decoder = new Decoder(deadline.key());
     int table = (int) decoder.readVarLong();
     Bytes key = TableScan.readEncoding(decoder, keyCodec::decode);

@@ -2,6 +2,7 @@ package dev.ebb.runtime.keyed.compat;
 
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Encoder;
+import dev.ebb.runtime.keyed.QueuedExpiry;
 import dev.ebb.runtime.keyed.StateExpiry;
 import dev.ebb.runtime.keyed.TaskState;
 import java.util.OptionalInt;
@@ -24,7 +25,7 @@ final class KeyLengthProbe {
       var key = new Bytes(bytes.array(), bytes.offset(), length);
       var suffix = new Bytes(bytes.array(), bytes.offset() + length, bytes.length() - length);
       if (selector.hasState(key)
-          || StateExpiry.hasDeadline(state, key, suffix)
+          || QueuedExpiry.hasDeadline(state, key, suffix)
           || (table.exists() && state.containsEntry(beginKey(state, table, key)))) {
         beginKey(state, table, key);
         state.putRaw(Bytes.EMPTY);

@@ -10,6 +10,7 @@ import dev.ebb.cluster.metadata.Layout;
 import dev.ebb.runtime.keyed.EncodedState;
 import dev.ebb.runtime.keyed.IndexedMap;
 import dev.ebb.runtime.keyed.KeyTimers;
+import dev.ebb.runtime.keyed.QueuedExpiry;
 import dev.ebb.runtime.keyed.StateExpiry;
 import dev.ebb.runtime.keyed.StoredList;
 import dev.ebb.runtime.keyed.TaskState;
@@ -29,7 +30,7 @@ final class KeyMove {
       TaskState state,
       EncodedState source,
       EncodedState target,
-      StateExpiry expiry,
+      QueuedExpiry expiry,
       KeyConflicts conflicts,
       String legacyTable,
       @Nullable KeyConverter<?> names,
@@ -57,7 +58,7 @@ final class KeyMove {
     KeyTimers timers = KeyTimers.decodeCell(cell);
     if (timers != null) {
       timers
-          .timers()
+          .listTimers()
           .forEach(timer -> target.openTimers(path).add(timer.timeMs(), timer.getDueTimeMs() - 1));
       return true;
     }

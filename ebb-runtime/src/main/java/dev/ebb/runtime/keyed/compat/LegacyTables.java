@@ -1,7 +1,7 @@
 package dev.ebb.runtime.keyed.compat;
 
 import dev.ebb.api.compat.LegacyForm;
-import dev.ebb.runtime.keyed.StateExpiry;
+import dev.ebb.runtime.keyed.QueuedExpiry;
 import dev.ebb.runtime.keyed.TaskState;
 import dev.ebb.runtime.schema.Schemas;
 import java.util.Locale;
@@ -46,7 +46,7 @@ final class LegacyTables {
     }
     if (convertsKeys) {
       state.getSchemas().clearStageKeys();
-      state.openTable(StateExpiry.REPAIRED_TABLE);
+      state.openTable(QueuedExpiry.REPAIRED_TABLE);
     }
     state.openTable(PROGRESS_TABLE);
   }
@@ -87,7 +87,7 @@ final class LegacyTables {
    * Returns the table of the deadlines of the state that has its own entries in {@code tableName}.
    */
   static String getDeadlineTable(String tableName) {
-    return StateExpiry.TABLE_PREFIX
+    return QueuedExpiry.TABLE_PREFIX
         + getKind(tableName).toUpperCase(Locale.ROOT)
         + '/'
         + getPath(tableName);

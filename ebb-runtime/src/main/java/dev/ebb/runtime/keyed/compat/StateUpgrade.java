@@ -11,8 +11,8 @@ import dev.ebb.runtime.graph.Edge;
 import dev.ebb.runtime.graph.Topology;
 import dev.ebb.runtime.keyed.CanonicalKeys;
 import dev.ebb.runtime.keyed.KeyForm;
+import dev.ebb.runtime.keyed.QueuedExpiry;
 import dev.ebb.runtime.keyed.StageTimers;
-import dev.ebb.runtime.keyed.StateExpiry;
 import dev.ebb.runtime.keyed.TaskState;
 import java.util.List;
 import java.util.Objects;
@@ -108,7 +108,7 @@ public final class StateUpgrade {
   /** Returns whether the union of the tasks' tables must omit one that marks a finished scan. */
   public static boolean isStaleMarker(String tableName, List<List<String>> tableNamesByTask) {
     return KeyVariants.containsTable(tableName)
-        || (tableName.equals(StateExpiry.REPAIRED_TABLE)
+        || (tableName.equals(QueuedExpiry.REPAIRED_TABLE)
             && tableNamesByTask.stream().anyMatch(ExpiryRepair::hasUnrepairedDeadlines));
   }
 
@@ -190,7 +190,7 @@ public final class StateUpgrade {
    *
    * @param expiry null if the chain is not keyed
    */
-  public boolean continueWork(@Nullable StateExpiry expiry, BooleanSupplier shouldYield) {
+  public boolean continueWork(@Nullable QueuedExpiry expiry, BooleanSupplier shouldYield) {
     if (variantScan != null && !variantScan.continueScan(shouldYield)) {
       return false;
     }
@@ -220,7 +220,7 @@ public final class StateUpgrade {
         : stages;
   }
 
-  private boolean runStep(StateExpiry expiry) {
+  private boolean runStep(QueuedExpiry expiry) {
     if (rewrite != null && rewrite.hasWork()) {
       rewrite.runStep(expiry);
     } else if (expiryRepair != null

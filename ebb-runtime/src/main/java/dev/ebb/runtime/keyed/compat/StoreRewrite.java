@@ -5,7 +5,7 @@ import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.runtime.keyed.BatchKeys;
 import dev.ebb.runtime.keyed.EncodedState;
-import dev.ebb.runtime.keyed.StateExpiry;
+import dev.ebb.runtime.keyed.QueuedExpiry;
 import dev.ebb.runtime.keyed.TaskState;
 import dev.ebb.state.StateUnavailableException;
 import java.util.ArrayDeque;
@@ -53,7 +53,7 @@ final class StoreRewrite {
   }
 
   /** Takes a short step. No call may be in progress, and no row of a key with a conflict loaded. */
-  void runStep(StateExpiry expiry) {
+  void runStep(QueuedExpiry expiry) {
     if (current == null) {
       String legacyTable = candidates.getFirst();
       if (canScan(legacyTable) && progress.needsScan(legacyTable)) {
@@ -146,12 +146,12 @@ final class StoreRewrite {
     candidates.clear();
     state.getTableNames().stream()
         .filter(LegacyTables::isLegacy)
-        .sorted(Comparator.comparing(name -> name.startsWith(StateExpiry.TABLE_PREFIX)))
+        .sorted(Comparator.comparing(name -> name.startsWith(QueuedExpiry.TABLE_PREFIX)))
         .forEach(candidates::add);
   }
 
   private boolean canScan(String legacyTable) {
-    if (!legacyTable.startsWith(StateExpiry.TABLE_PREFIX)) {
+    if (!legacyTable.startsWith(QueuedExpiry.TABLE_PREFIX)) {
       return namesByTable.containsKey(legacyTable)
           || !LegacyTables.hasLegacyNames(state, LegacyTables.toLive(legacyTable));
     }
@@ -161,7 +161,7 @@ final class StoreRewrite {
             || progress.isEmpty(LegacyTables.toLegacy(BatchKeys.ROW_TABLE)));
   }
 
-  private KeyMove.Context createContext(String legacyTable, StateExpiry expiry) {
+  private KeyMove.Context createContext(String legacyTable, QueuedExpiry expiry) {
     return new KeyMove.Context(
         state,
         new EncodedState(state, keyType.codec().getSchema()),

@@ -38,7 +38,7 @@ final class TimerRepair {
     for (EncodedState.Cell cell : EncodedState.listCells(state, tableName, value)) {
       KeyTimers stored = KeyTimers.decodeCell(cell);
       if (stored != null && cell.tableName().endsWith("/" + stageName)) {
-        stored.wakeupTimesMs().forEach(dueTimeMs -> restoreWakeup(key, dueTimeMs, null));
+        stored.listWakeupTimesMs().forEach(dueTimeMs -> restoreWakeup(key, dueTimeMs, null));
       }
     }
   }

@@ -13,10 +13,10 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A map as one entry per mapping. The store cannot scan, so the map also keeps its keys in a dense
- * array of slots, which changes only when a key is added or removed.
+ * A map of the first three releases: one entry per mapping, and a dense array of slots with the
+ * keys.
  */
-final class StoredMap<M, V> implements IndexedMap<M, V> {
+final class SlottedMap<M, V> implements IndexedMap<M, V> {
   private static final int MAPPINGS = 0;
   private static final int SLOTS = 1;
 
@@ -32,7 +32,7 @@ final class StoredMap<M, V> implements IndexedMap<M, V> {
   /** The slot of the mapping that was read last, near which a loop probably goes on. */
   private int recentSlot;
 
-  StoredMap(KeyedTable table, Codec<M> keyCodec, Codec<V> valueCodec) {
+  SlottedMap(KeyedTable table, Codec<M> keyCodec, Codec<V> valueCodec) {
     this.table = table;
     this.keyCodec = keyCodec;
     mappingCodec = createMappingCodec(valueCodec);
@@ -120,6 +120,11 @@ final class StoredMap<M, V> implements IndexedMap<M, V> {
       requestWindow(e);
       throw e;
     }
+  }
+
+  @Override
+  public boolean containsKey(M mapKey) {
+    return findMapping(mapKey, RAW_MAPPING_CODEC) != null;
   }
 
   @Override

@@ -8,15 +8,13 @@ import dev.ebb.api.state.ValueState;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Handles that keep the deadlines of the entries that they write. Other states pay nothing for it.
- */
-final class ExpiringStates {
+/** Handles that give {@link QueuedExpiry} the deadlines of the entries that they write. */
+final class QueuedTtlStates {
   private static final byte[] NO_NAME = {};
 
-  private ExpiringStates() {}
+  private QueuedTtlStates() {}
 
-  record ExpiringValue<V>(StoredValue<V> stored, StateExpiry.Ttl ttl) implements ValueState<V> {
+  record QueuedValue<V>(StoredValue<V> stored, QueuedExpiry.Writer ttl) implements ValueState<V> {
     @Override
     public V get() {
       return stored.get();
@@ -33,7 +31,7 @@ final class ExpiringStates {
     }
   }
 
-  record ExpiringMap<M, V>(StoredMap<M, V> stored, Codec<M> keyCodec, StateExpiry.Ttl ttl)
+  record QueuedMap<M, V>(SlottedMap<M, V> stored, Codec<M> keyCodec, QueuedExpiry.Writer ttl)
       implements IndexedMap<M, V> {
     @Override
     public @Nullable V get(M mapKey) {
@@ -64,6 +62,11 @@ final class ExpiringStates {
     }
 
     @Override
+    public boolean containsKey(M mapKey) {
+      return stored.containsKey(mapKey);
+    }
+
+    @Override
     public List<M> getKeys() {
       return stored.getKeys();
     }
@@ -74,7 +77,7 @@ final class ExpiringStates {
     }
   }
 
-  record ExpiringList<V>(StoredList<V> stored, StateExpiry.Ttl ttl) implements ListState<V> {
+  record QueuedList<V>(StoredList<V> stored, QueuedExpiry.Writer ttl) implements ListState<V> {
     @Override
     public void add(V element) {
       ttl.writeEntry(
@@ -107,7 +110,7 @@ final class ExpiringStates {
     }
   }
 
-  record ExpiringBlobs<M>(StoredBlobs<M> stored, StateExpiry.Ttl ttl) implements BlobState<M> {
+  record QueuedBlobs<M>(StoredBlobs<M> stored, QueuedExpiry.Writer ttl) implements BlobState<M> {
     @Override
     public void put(M name, byte[] content) {
       ttl.writeEntry(

@@ -25,7 +25,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class StateExpiryTest {
+/** Writes its entries as the third release did. */
+class QueuedExpiryTest {
   private static final Duration TTL = Duration.ofSeconds(100);
   private static final ValueState.Descriptor<Integer> VALUE =
       new ValueState.Descriptor<>("value", Codecs.INT, 0);
@@ -45,7 +46,7 @@ class StateExpiryTest {
   private StateUpgrade upgrade;
   private long timeMs = 1_000_000;
 
-  StateExpiryTest() {
+  QueuedExpiryTest() {
     openStage(states.getState());
   }
 
@@ -72,8 +73,8 @@ class StateExpiryTest {
     states.failOver(64 << 20);
     openStage(states.getState());
     setExpiringValues(keyCount - 200, keyCount);
-    var queue = new WakeupQueue(state, StateExpiry.QUEUE_NAME);
-    while (callWithKey(0, _ -> queue.takeDueChunk(Long.MAX_VALUE - 1) != null)) {}
+    var queue = new WakeupQueue(state, QueuedExpiry.QUEUE_NAME);
+    while (callWithKey(0, _ -> queue.takeDueChunks(Long.MAX_VALUE - 1, 1) != null)) {}
     keys.clear();
     List<String> releasedTableNames =
         state.getTableNames().stream().map(name -> name.replace("ttl-repaired", "unused")).toList();
@@ -216,8 +217,8 @@ class StateExpiryTest {
     timeMs += durationMs;
     states.runUntilAvailable(
         () -> {
-          upgrade.continueWork(expiry, () -> false);
-          while (expiry.deleteExpiredEntries(timeMs)) {}
+          upgrade.continueWork(expiry.getQueued(), () -> false);
+          while (expiry.expireEntries(timeMs)) {}
         });
     return timeMs;
   }
@@ -227,7 +228,7 @@ class StateExpiryTest {
     state = newState;
     upgrade = openUpgrade();
     keys = new BatchKeys(state, new CanonicalKeys(state, (Codec<Object>) (Codec<?>) Codecs.STRING));
-    expiry = new StateExpiry(state, keys, () -> timeMs);
+    expiry = new StateExpiry(state, keys, () -> timeMs, () -> 0);
     stage = new StageState(state, "stage", keys, expiry);
   }
 
@@ -252,7 +253,7 @@ class StateExpiryTest {
     states.runUntilAvailable(
         () -> {
           try {
-            results.add(call.apply(stage));
+            results.add(Revision.V3.call(() -> call.apply(stage)));
           } catch (StateUnavailableException e) {
             keys.rollback();
             throw e;
