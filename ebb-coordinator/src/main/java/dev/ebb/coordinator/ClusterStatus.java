@@ -114,9 +114,19 @@ public record ClusterStatus(
   /** The bytes on the workers' connections, since this leader's election and per second. */
   public record Traffic(long bytes, long crossZoneBytes, double rate, double crossZoneRate) {}
 
-  /** The number of tasks in each phase. */
+  /**
+   * The number of tasks in each phase.
+   *
+   * @param withStandby the tasks that another worker is ready to take over
+   */
   public record Tasks(
-      int total, int unassigned, int recovering, int running, int migrating, int stopped) {
+      int total,
+      int unassigned,
+      int recovering,
+      int running,
+      int migrating,
+      int stopped,
+      int withStandby) {
     /** Returns whether the sums over tasks, such as {@code stateBytes}, leave out no task. */
     public boolean hasCompleteTotals() {
       return running + migrating == total;

@@ -10,16 +10,30 @@ import org.jspecify.annotations.Nullable;
  * The operator's limits on scaling. Equal bounds fix the worker count.
  *
  * @param latencyLimit the limit on the end-to-end p99 latency
+ * @param keepsStandbys whether tasks have standbys, also while they are not migrating
  */
 public record CoordinatorConfig(
-    int minWorkers, int maxWorkers, Duration latencyLimit, PlannerFactory plannerFactory) {
-  /** Creates a configuration with {@link PlannerFactory#loadConfigured}. */
+    int minWorkers,
+    int maxWorkers,
+    Duration latencyLimit,
+    boolean keepsStandbys,
+    PlannerFactory plannerFactory) {
+  /** Creates a configuration with standbys and {@link PlannerFactory#loadConfigured}. */
   public CoordinatorConfig(int minWorkers, int maxWorkers, Duration latencyLimit) {
-    this(minWorkers, maxWorkers, latencyLimit, PlannerFactory.loadConfigured());
+    this(
+        minWorkers,
+        maxWorkers,
+        latencyLimit,
+        /* keepsStandbys= */ true,
+        PlannerFactory.loadConfigured());
   }
 
   public CoordinatorConfig {
     var _ = new ScalingPolicy(minWorkers, maxWorkers, latencyLimit, Duration.ZERO); // Validates.
+  }
+
+  public CoordinatorConfig withStandbys(boolean isEnabled) {
+    return new CoordinatorConfig(minWorkers, maxWorkers, latencyLimit, isEnabled, plannerFactory);
   }
 
   /** Returns the operator's limits, raised to {@code requiredWorkerCount} where they are lower. */

@@ -4,6 +4,7 @@ import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.control.ControlMessage;
+import dev.ebb.cluster.control.Route;
 import dev.ebb.cluster.control.WorkerReport;
 import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.EventLoop;
@@ -59,6 +60,7 @@ final class Leader implements AutoCloseable {
   private final SlowLinkDetector slowLinks;
   private final Sessions sessions;
   private final LogMaintenance logMaintenance;
+  private final StandbyPlacement standbys;
   private final Recovery recovery;
   private final HistoryVerifier verifier;
   private final MetadataRecovery metadataRecovery;
@@ -108,6 +110,7 @@ final class Leader implements AutoCloseable {
             detector,
             this::recordReport,
             this::recordAbort,
+            this::recordStandbys,
             this::getFlushInterval);
     logMaintenance =
         new LogMaintenance(
@@ -116,9 +119,17 @@ final class Leader implements AutoCloseable {
             proposer,
             () -> state.getRecovery().isListingSegments() ? List.of() : state.listLogs());
     metadataRecovery = new MetadataRecovery(loop, network, state, proposer);
+    standbys = new StandbyPlacement(loop, state, reports, sessions::send);
     recovery =
         new Recovery(
-            loop, state, proposer, sessions, detector, reports, verifier::isInUploadedSnapshot);
+            loop,
+            state,
+            proposer,
+            sessions,
+            detector,
+            reports,
+            standbys,
+            verifier::isInUploadedSnapshot);
     detector.setFailureListener(this::prepareFailover);
     migrations = new MigrationScheduler(loop, state, reports, sessions::send);
     provisioning =
@@ -204,6 +215,7 @@ final class Leader implements AutoCloseable {
         reports,
         sessions::isConnected,
         migrations.getMigrationCount(),
+        route -> standbys.findReadyStandby(route) != null,
         waits,
         monitor.listLateWindows(),
         plan);
@@ -260,6 +272,10 @@ final class Leader implements AutoCloseable {
     migrations.recordAbort(abort);
   }
 
+  private void recordStandbys(Incarnation worker, List<Route> sources) {
+    standbys.recordReadyStandbys(worker, sources);
+  }
+
   private void recordReport(Incarnation worker, ControlMessage.Report message) {
     WorkerReport report = message.report();
     for (int pauseMs : report.migrationPausesMs()) {
@@ -287,6 +303,9 @@ final class Leader implements AutoCloseable {
     requestPlan();
     provisioning.reconcile();
     migrations.repeatRequests();
+    if (config.keepsStandbys()) {
+      standbys.assignStandbys(plan.placement(), migrations::findTarget);
+    }
   }
 
   /** A failover needs nothing from the worker, while migrations would have to use its network. */

@@ -45,6 +45,7 @@ final class Recovery {
   private final Sessions sessions;
   private final FailureDetector detector;
   private final Reports reports;
+  private final StandbyPlacement standbys;
   private final Predicate<NodeId> mayGetTasks;
   private final List<Incarnation> workersAtElection;
   private final Set<TaskId> tasksBeingAssigned = new HashSet<>();
@@ -60,6 +61,7 @@ final class Recovery {
       Sessions sessions,
       FailureDetector detector,
       Reports reports,
+      StandbyPlacement standbys,
       Predicate<NodeId> mayGetTasks) {
     this.mayGetTasks = mayGetTasks;
     this.loop = loop;
@@ -70,6 +72,7 @@ final class Recovery {
     this.sessions = sessions;
     this.detector = detector;
     this.reports = reports;
+    this.standbys = standbys;
     this.workersAtElection =
         membership.listRunningWorkers().stream().map(Member::getIncarnation).toList();
     this.restartDeadlineNanos = loop.getNanoTime() + RESTART_TIMEOUT.toNanos();
@@ -92,13 +95,16 @@ final class Recovery {
   }
 
   /**
-   * Returns a task's live owner, or else its node's new incarnation, which has the task's files.
+   * Returns a task's live owner, or else the worker with its standby, or else its node's new
+   * incarnation, which has the task's files.
    */
   @Nullable Incarnation findOwnerOrSuccessor(Ownership record) {
     Incarnation owner = record.owner();
-    return owner != null && membership.isFenced(owner)
-        ? membership.getActiveWorker(owner.node())
-        : owner;
+    if (owner == null || !membership.isFenced(owner)) {
+      return owner;
+    }
+    Incarnation standby = findStandby(new Route(record.task(), record.epoch(), owner));
+    return standby != null ? standby : membership.getActiveWorker(owner.node());
   }
 
   /** Assigns each task to its owner's successor, or else as near to {@code plan} as is quick. */
@@ -112,12 +118,15 @@ final class Recovery {
         .forEach(record -> assignTask(record, plan, spread));
   }
 
-  /** Has the tasks of {@code suspects} loaded and replayed elsewhere, while their timeouts run. */
+  /**
+   * Has the tasks of {@code suspects} loaded and replayed elsewhere, while their timeouts run. A
+   * standby has little to replay, and would be used up by a false suspicion, so its task waits.
+   */
   void prepareFailover(Set<Incarnation> suspects, Plan plan) {
     FailoverSpread spread = createSpread(plan);
     for (Route route :
         ownerships.listLiveRoutes().stream()
-            .filter(each -> suspects.contains(each.owner()))
+            .filter(each -> suspects.contains(each.owner()) && findStandby(each) == null)
             .sorted(compareByFallingLoad(Route::task))
             .toList()) {
       if (!preparedSuccessors.containsKey(route)) {
@@ -158,6 +167,11 @@ final class Recovery {
     return Objects.requireNonNull(ownerships.getRecord(route.task())).epoch() == route.epoch()
         && (membership.isFenced(route.owner()) || detector.isAwaitingProbe(route.owner()))
         && canRecoverTasks(successor);
+  }
+
+  private @Nullable Incarnation findStandby(Route source) {
+    Incarnation standby = standbys.findReadyStandby(source);
+    return standby != null && canRecoverTasks(standby) ? standby : null;
   }
 
   private boolean canRecoverTasks(Incarnation worker) {

@@ -69,6 +69,7 @@ final class Sessions implements Receiver<ControlMessage>, AutoCloseable {
   private final BiConsumer<Incarnation, Report> onReport;
   private final Supplier<Duration> flushInterval;
   private final Consumer<ControlMessage.MigrationAborted> onAbort;
+  private final BiConsumer<Incarnation, List<Route>> onStandbys;
   private final LongSupplier uploadedVersion;
   private final Cancellable timer;
   private final Map<Connection<ControlMessage>, Session> sessions = new LinkedHashMap<>();
@@ -104,6 +105,7 @@ final class Sessions implements Receiver<ControlMessage>, AutoCloseable {
       FailureDetector detector,
       BiConsumer<Incarnation, Report> onReport,
       Consumer<ControlMessage.MigrationAborted> onAbort,
+      BiConsumer<Incarnation, List<Route>> onStandbys,
       Supplier<Duration> flushInterval) {
     this.loop = loop;
     this.state = state;
@@ -112,6 +114,7 @@ final class Sessions implements Receiver<ControlMessage>, AutoCloseable {
     this.detector = detector;
     this.onReport = onReport;
     this.onAbort = onAbort;
+    this.onStandbys = onStandbys;
     this.flushInterval = flushInterval;
     clockRecorder = new ClockRecorder(loop, state, proposer);
     this.timer = loop.schedulePeriodically(IDLE_TIMEOUT, this::closeIdleSessions);
@@ -235,6 +238,8 @@ final class Sessions implements Receiver<ControlMessage>, AutoCloseable {
       case ControlMessage.ClientActivity activity when session.incarnation != null ->
           detector.getClientReachability().recordActivity(session.incarnation, activity);
       case ControlMessage.MigrationAborted abort -> onAbort.accept(abort);
+      case ControlMessage.ReadyStandbys(List<Route> sources) when session.incarnation != null ->
+          onStandbys.accept(session.incarnation, sources);
       case ControlMessage.Blocked(String call) when session.incarnation != null ->
           detector.recordBlockingCall(session.incarnation, call);
       case ControlMessage.Problem problem when session.incarnation != null ->

@@ -46,6 +46,7 @@ final class StatusBuilder {
       Reports reports,
       Predicate<Incarnation> isConnected,
       int migrationCount,
+      Predicate<Route> hasStandby,
       List<String> waits,
       List<LateWindow> lateWindows,
       Plan plan) {}
@@ -154,7 +155,8 @@ final class StatusBuilder {
         phaseCounts.getOrDefault(Phase.RECOVERING, 0),
         phaseCounts.getOrDefault(Phase.RUNNING, 0),
         phaseCounts.getOrDefault(Phase.MIGRATING, 0),
-        phaseCounts.getOrDefault(Phase.STOPPED, 0));
+        phaseCounts.getOrDefault(Phase.STOPPED, 0),
+        view == null ? 0 : (int) routes.stream().filter(view.hasStandby()).count());
   }
 
   private boolean isListed(Member member) {

@@ -33,6 +33,7 @@ import dev.ebb.worker.serving.IsolationDetector;
 import dev.ebb.worker.serving.ReadBarrier;
 import dev.ebb.worker.serving.StateReader;
 import dev.ebb.worker.serving.WorkerTopicService;
+import dev.ebb.worker.standby.Standbys;
 import dev.ebb.worker.task.BufferLimits;
 import dev.ebb.worker.task.GroupCommit;
 import dev.ebb.worker.task.ParallelExecutor;
@@ -82,6 +83,7 @@ public final class Worker implements AutoCloseable {
   private final WatermarkExchange watermarks;
   private final TaskTable table;
   private final WarmUpController warmUp;
+  private final Standbys standbys;
   private final Migrations migrations;
   private final CutService cutService;
   private final WorkerTopicService topicService;
@@ -129,7 +131,10 @@ public final class Worker implements AutoCloseable {
         new WatermarkExchange(loop, network, control, versions::getLayout, table::listTasks);
     flushTransport = new FlushTransport(loop, network, control, table::getTask);
     warmUp = new WarmUpController(services, table, warmUpRunner);
-    migrations = new Migrations(services, table, warmUp);
+    standbys =
+        new Standbys(
+            services, table, warmUp, Compression.createCompressor(environment.isSingleMachine()));
+    migrations = new Migrations(services, table, standbys.getFeeds());
     cutService = new CutService(services, table);
     isolation =
         new IsolationDetector(
@@ -187,6 +192,7 @@ public final class Worker implements AutoCloseable {
     table.close();
     warmUp.close();
     migrations.close();
+    standbys.close();
     handoffs.close();
     flushTransport.close();
     watermarks.close();
@@ -258,7 +264,7 @@ public final class Worker implements AutoCloseable {
     return isolation.isIsolated();
   }
 
-  /** A standby has no tasks, and an incarnation never becomes one again. */
+  /** An unallocated node has no tasks, and an incarnation never becomes one again. */
   private void startTicksUnlessStandby() {
     if (!ticker.isStarted() && control.getSelf().status() != Member.Status.STANDBY) {
       watchdog.recordTick();
@@ -279,6 +285,7 @@ public final class Worker implements AutoCloseable {
   private void tick() {
     watchdog.recordTick();
     watermarks.tick();
+    standbys.tick();
     table.tick();
     groupCommit.onTick();
     handoffs.tick();
@@ -311,6 +318,7 @@ public final class Worker implements AutoCloseable {
         .map(description -> new Problem(Problem.Resource.OBJECT_STORE, description))
         .ifPresent(control::reportProblem);
     services.background().setWorkerLoad(report.getTotalLoad());
+    standbys.observeLoad(report);
     migrations.observeLoad(report);
   }
 
@@ -377,6 +385,11 @@ public final class Worker implements AutoCloseable {
     @Override
     public void onRecoveryExpected(TaskId task, int epoch) {
       table.prepareRecovery(task, epoch + 1);
+    }
+
+    @Override
+    public void onStandbysAssigned(ControlMessage.AssignStandbys assignment) {
+      standbys.assignStandbys(assignment);
     }
 
     @Override

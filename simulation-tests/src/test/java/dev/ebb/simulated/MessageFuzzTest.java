@@ -71,7 +71,7 @@ class MessageFuzzTest {
     simulation.runFor(Duration.ofSeconds(5));
     recording.cancel();
     assertThat(samplesByType.values().stream().map(samples -> samples.getFirst().protocol().name()))
-        .contains("control", "handoff", "log-append", "log-recovery", "migration", "state");
+        .contains("control", "handoff", "log-append", "log-recovery", "standby", "state");
   }
 
   @Test

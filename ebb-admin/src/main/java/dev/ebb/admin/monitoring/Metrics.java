@@ -177,6 +177,7 @@ final class Metrics {
             "migrating", tasks.migrating(),
             "stopped", tasks.stopped());
     text.add("tasks", "The tasks in each phase.", "phase", new TreeMap<>(phaseCounts));
+    text.add("tasks_with_standby", "The tasks whose standby is ready.", tasks.withStandby());
     text.add("waits", "The entries of 'waits' in the status.", status.waits().size());
     ClusterStatus.Migrations migrations = status.migrations();
     text.add("migrations_total", "The completed migrations.", (double) migrations.completed());

@@ -78,6 +78,7 @@ public final class StatusCommand implements Callable<Integer> {
         tasks.recovering(),
         tasks.unassigned(),
         tasks.stopped());
+    System.out.printf("standbys    %d of %d tasks%n", tasks.withStandby(), tasks.total());
     System.out.printf("state       %s%n", formatTotal(status, status.stateBytes() >> 20, "MiB"));
     printTraffic(status.traffic().values());
     status

@@ -137,7 +137,8 @@ public final class NodeCommand implements Callable<Integer> {
       throws IOException {
     WorkerRange workers = scalingOptions.getWorkerRange(DEFAULT_MAX_WORKERS);
     var config =
-        new CoordinatorConfig(workers.min(), workers.max(), scalingOptions.getLatencyLimit());
+        new CoordinatorConfig(workers.min(), workers.max(), scalingOptions.getLatencyLimit())
+            .withStandbys(scalingOptions.keepsStandbys());
     Supplier<ClusterSeed> seed = prepareSeed(store, identity, workers.max());
 
     var loop = new NettyEventLoop("coordinator", Failures::halt);

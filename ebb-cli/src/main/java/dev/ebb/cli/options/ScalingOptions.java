@@ -40,6 +40,15 @@ public final class ScalingOptions {
       description = "A wait before each new worker, to model a machine's start. Default: 0s.")
   private Duration provisionDelay = Duration.ZERO;
 
+  /**
+   * Saves the standbys' memory, CPU time and traffic, and makes moves and failovers take seconds.
+   * It suits a pipeline whose latency does not matter: see journal/decisions/standby-protocol.md.
+   */
+  @Option(
+      names = "--no-task-standbys",
+      description = "Keep no standbys of tasks. Moves and failovers then take seconds.")
+  private boolean omitsStandbys;
+
   public WorkerRange getWorkerRange(int defaultMaxWorkers) {
     if (workerCount != null && (minWorkers != null || maxWorkers != null)) {
       throw new ConfigurationException("--workers excludes --min-workers and --max-workers");
@@ -69,5 +78,9 @@ public final class ScalingOptions {
 
   public Duration getProvisionDelay() {
     return provisionDelay;
+  }
+
+  public boolean keepsStandbys() {
+    return !omitsStandbys;
   }
 }

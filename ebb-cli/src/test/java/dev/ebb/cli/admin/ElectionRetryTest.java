@@ -142,7 +142,7 @@ class ElectionRetryTest {
             0,
             0,
             0,
-            new ClusterStatus.Tasks(0, 0, 0, 0, 0, 0),
+            new ClusterStatus.Tasks(0, 0, 0, 0, 0, 0, 0),
             List.of(),
             Map.of(),
             Map.of(),

@@ -111,6 +111,17 @@ public sealed interface ControlMessage {
 
   record MigrationAborted(TaskId task, long attemptId, String reason) implements ControlMessage {}
 
+  /**
+   * Tells an owner on which workers its tasks should have standbys. It replaces the previous one.
+   */
+  record AssignStandbys(Map<TaskId, Incarnation> workersByTask) implements ControlMessage {}
+
+  /**
+   * Lists the routes of the tasks that a worker could take over from its standbys. The worker sends
+   * it after each change, and to each new leader.
+   */
+  record ReadyStandbys(List<Route> sources) implements ControlMessage {}
+
   /** Replaces the heartbeat while a worker's loop is blocked in the user code of {@code call}. */
   record Blocked(String call) implements ControlMessage {}
 
@@ -126,7 +137,7 @@ public sealed interface ControlMessage {
   /** Announces the tables whose lookups must wait. See {@link TaskProgress#loadingTables}. */
   record LoadingTables(List<String> names) implements ControlMessage {}
 
-  /** Tells a standby that it is being provisioned. */
+  /** Tells an unallocated node that it is being provisioned. */
   record Allocated() implements ControlMessage {}
 
   /** Tells a worker that it will get {@code task} if the owner in {@code epoch} has failed. */

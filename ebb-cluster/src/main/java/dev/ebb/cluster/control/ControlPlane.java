@@ -13,6 +13,7 @@ import dev.ebb.cluster.metadata.Ownership;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +51,11 @@ public interface ControlPlane extends MetadataClient, CatalogClient {
   /** Reads an ownership record that is no older than the task's route. The future never fails. */
   CompletableFuture<Ownership> describeTask(TaskId task);
 
+  /** Returns the record that came with {@code route}, which must name this node, or a later one. */
+  default Optional<Ownership> findOwnRecord(Route route) {
+    return Optional.empty();
+  }
+
   /** Reads the metadata that a backup keeps. The future never fails. */
   default CompletableFuture<ClusterDescription> describeCluster(long nowMs) {
     return queryCatalog(new CatalogQuery.ReadContent())
@@ -76,6 +82,9 @@ public interface ControlPlane extends MetadataClient, CatalogClient {
   /** Sends {@code abort} to the leader, or discards it if there is none. */
   void reportAbort(ControlMessage.MigrationAborted abort);
 
+  /** Keeps this leader and all later ones informed of the standbys that are ready here. */
+  default void reportStandbys(ControlMessage.ReadyStandbys standbys) {}
+
   /** Opens another session of this incarnation. Call it on {@code otherLoop}. */
   WatchdogSession openWatchdogSession(EventLoop otherLoop);
 
@@ -95,6 +104,8 @@ public interface ControlPlane extends MetadataClient, CatalogClient {
     default void onDeploymentChanged() {}
 
     default void onMigrationRequested(ControlMessage.Migrate request) {}
+
+    default void onStandbysAssigned(ControlMessage.AssignStandbys assignment) {}
 
     /** See {@link ControlMessage.PrepareRecovery}. */
     default void onRecoveryExpected(TaskId task, int epoch) {}

@@ -58,6 +58,7 @@ public final class CoordinatorClient implements ControlPlane, AutoCloseable {
   private final SortedMap<NodeId, Member> members = new TreeMap<>();
   private final Map<TaskId, Route> routes = new HashMap<>();
   private final Map<TaskId, Route> pendingRoutes = new LinkedHashMap<>();
+  private final Map<TaskId, Ownership> ownRecords = new HashMap<>();
   private final Map<Long, Request> requests = new LinkedHashMap<>();
   private final List<Listener> listeners = new ArrayList<>();
   private final CompletableFuture<View> firstView = new CompletableFuture<>();
@@ -65,6 +66,7 @@ public final class CoordinatorClient implements ControlPlane, AutoCloseable {
   private TickSchedule tickSchedule = new TickSchedule(0, 0);
   private long nextRequestId;
   private @Nullable List<String> loadingTables;
+  private ControlMessage.@Nullable ReadyStandbys readyStandbys;
   private @Nullable Member self;
   private @Nullable Deployment deployment;
   private @Nullable Candidate candidate;
@@ -200,6 +202,12 @@ public final class CoordinatorClient implements ControlPlane, AutoCloseable {
   }
 
   @Override
+  public Optional<Ownership> findOwnRecord(Route route) {
+    return Optional.ofNullable(ownRecords.get(route.task()))
+        .filter(record -> record.epoch() == route.epoch());
+  }
+
+  @Override
   public CompletableFuture<Optional<LogMetadata>> describeLog(Incarnation writer) {
     var log = new CompletableFuture<Optional<LogMetadata>>();
     sendRequest(
@@ -265,6 +273,12 @@ public final class CoordinatorClient implements ControlPlane, AutoCloseable {
   @Override
   public void reportAbort(ControlMessage.MigrationAborted abort) {
     leader.send(abort);
+  }
+
+  @Override
+  public void reportStandbys(ControlMessage.ReadyStandbys standbys) {
+    readyStandbys = standbys;
+    leader.send(standbys);
   }
 
   @Override
@@ -346,6 +360,7 @@ public final class CoordinatorClient implements ControlPlane, AutoCloseable {
     switch (message) {
       case View view -> {
         leaderClock = new ClockOffset();
+        Optional.ofNullable(readyStandbys).ifPresent(leader::send);
         requests.values().forEach(request -> leader.send(request.message()));
         applyDeployment(view.deployment(), view.candidate());
         applyUpdate(view.content());
@@ -357,6 +372,8 @@ public final class CoordinatorClient implements ControlPlane, AutoCloseable {
       case ControlMessage.LoadingTables(List<String> names) -> loadingTables = names;
       case ControlMessage.Allocated _ -> notifyListeners(Listener::onAllocated);
       case Migrate request -> notifyListeners(listener -> listener.onMigrationRequested(request));
+      case ControlMessage.AssignStandbys assignment ->
+          notifyListeners(listener -> listener.onStandbysAssigned(assignment));
       case ControlMessage.PrepareRecovery(TaskId task, int epoch) ->
           notifyListeners(listener -> listener.onRecoveryExpected(task, epoch));
       default -> throw new IllegalStateException("the leader sent the node's message " + message);
@@ -383,6 +400,7 @@ public final class CoordinatorClient implements ControlPlane, AutoCloseable {
     for (Member member : update.members()) {
       haveMembersChanged |= !member.equals(members.put(member.getNodeId(), member));
     }
+    update.ownRecords().forEach(record -> ownRecords.put(record.task(), record));
     List<Route> changedRoutes = applyRoutes(update.routes());
     updateSelf();
     uploads.addRecords(update);

@@ -56,7 +56,7 @@ public final class ChangelogRecorder implements ChainOutput {
    * Starts a series if there is none. That takes a block since the previous snapshot, so the base's
    * block number tells it from all earlier checkpoints.
    */
-  public void onSnapshotTaken(TaskSnapshot snapshot) {
+  public void onCheckpointCaptured(TaskSnapshot snapshot) {
     if (series == null && trialCreditBytes > 0) {
       series = new Series(snapshot, trialCreditBytes);
     }
@@ -67,6 +67,11 @@ public final class ChangelogRecorder implements ChainOutput {
     if (series != null && snapshot.getFirstUnprocessedBlockNumber() >= series.baseBlockNumber) {
       series.isCheckpointed = true;
     }
+  }
+
+  /** Returns the first block of the current series, or -1 if there is none. */
+  public long getSeriesBase() {
+    return series == null ? -1 : series.baseBlockNumber;
   }
 
   /** Returns whether every replay will use the effects that {@link #finishBlock} has returned. */

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * All of a task between two blocks, except the content of its store. A checkpoint stores it and a
- * migration sends it. The positions count the unprocessed {@code blocks} as admitted.
+ * standby receives it. The positions count the unprocessed {@code blocks} as admitted.
  */
 public record TaskSnapshot(
     long nextBlockNumber,
@@ -71,6 +71,21 @@ public record TaskSnapshot(
         channels,
         newOutputs,
         newTableNames,
+        stateSchemas,
+        combineBuffers);
+  }
+
+  public TaskSnapshot withChannels(List<ChannelSnapshot> newChannels) {
+    return new TaskSnapshot(
+        nextBlockNumber,
+        blockTimeMs,
+        blocks,
+        nextIngressOffset,
+        producers,
+        sources,
+        newChannels,
+        outputs,
+        tableNames,
         stateSchemas,
         combineBuffers);
   }

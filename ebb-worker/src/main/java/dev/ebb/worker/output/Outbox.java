@@ -233,6 +233,24 @@ public final class Outbox {
     return channels.stream().map(Channel::takeSnapshot).toList();
   }
 
+  /** Returns an {@code earlier} snapshot without the slices that have been acknowledged since. */
+  public List<TaskSnapshot.ChannelSnapshot> removeAcknowledgedSlices(
+      List<TaskSnapshot.ChannelSnapshot> earlier) {
+    var remaining = new ArrayList<TaskSnapshot.ChannelSnapshot>(earlier.size());
+    for (TaskSnapshot.ChannelSnapshot channel : earlier) {
+      TaskId target = channel.target();
+      long endSequence = getChannel(target.chain(), target.shard()).getAcknowledgedEnd();
+      remaining.add(
+          new TaskSnapshot.ChannelSnapshot(
+              target,
+              channel.nextSequence(),
+              channel.unacknowledged().stream()
+                  .filter(slice -> slice.sequence() >= endSequence)
+                  .toList()));
+    }
+    return remaining;
+  }
+
   /** While {@code isRetaining} is true, the channels also keep the slices that get acknowledged. */
   public void setRetainingSlices(boolean isRetaining) {
     isRetainingSlices = isRetaining;

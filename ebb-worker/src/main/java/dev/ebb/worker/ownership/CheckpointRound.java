@@ -1,6 +1,5 @@
 package dev.ebb.worker.ownership;
 
-import dev.ebb.cluster.Outcome;
 import dev.ebb.cluster.io.ObjectRange;
 import dev.ebb.cluster.metadata.Command;
 import dev.ebb.state.StoredState;
@@ -11,6 +10,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 
 /**
@@ -38,6 +38,7 @@ final class CheckpointRound {
   private final Set<OwnedTask> flushingTasks = new HashSet<>();
   private final List<BundleEntry> entries = new ArrayList<>();
   private final List<Commit> commits = new ArrayList<>();
+  private final List<Runnable> uploadActions = new ArrayList<>();
   private Phase phase = Phase.CAPTURING;
   private int outcomeCount;
 
@@ -61,6 +62,7 @@ final class CheckpointRound {
           .whenSucceeded(
               owned.getTask().getStore().checkpoint(bundle),
               state -> appendManifest(participant, state));
+      owned.recordCapture(capture.snapshot());
     } else {
       idleTasks.add(participant);
       owned.unlock();
@@ -106,6 +108,8 @@ final class CheckpointRound {
         new BundleEntry(
             command.task(), command.expectedEpoch(), number, manifest.sumBytesByBundle(location));
     entries.add(entry);
+    var checkpoint = new Checkpoint(location.toString(), state);
+    uploadActions.add(() -> checkpointer.getOwnedTask().recordUpload(checkpoint));
     commits.add(
         new Commit(
             checkpointer,
@@ -113,12 +117,13 @@ final class CheckpointRound {
             () -> {
               collector.recordCommit(entry);
               checkpointer.getOwnedTask().getTask().getStore().confirmCheckpoint(state);
-              checkpointer.recordManifest(location.toString(), manifest);
+              checkpointer.recordManifest(location.toString(), manifest, command.expectedEpoch());
             }));
   }
 
   /** An idle task commits only a new log index, so that it never prevents the log's truncation. */
   private void commitAllTasks() {
+    uploadActions.forEach(Runnable::run);
     for (Participant idle : idleTasks) {
       Command.CommitCheckpoint command = idle.capture.command();
       if (idle.checkpointer.canStart() && idle.checkpointer.advancesLogIndex(command)) {
@@ -139,9 +144,11 @@ final class CheckpointRound {
         .whenSucceeded(
             worker.control().submit(command),
             outcome -> {
-              if (outcome.isAccepted() || batch.size() == 1) {
-                batch.forEach(commit -> finishCommit(commit, outcome));
+              if (outcome.isAccepted()) {
+                batch.forEach(commit -> finishCommit(commit, /* isAccepted= */ true));
                 collector.deleteReleasedBundles();
+              } else if (batch.size() == 1) {
+                checkRejection(batch.getFirst());
               } else {
                 // Those that have taken effect are accepted again.
                 batch.forEach(commit -> submitCommits(List.of(commit)));
@@ -149,12 +156,30 @@ final class CheckpointRound {
             });
   }
 
-  /** A rejection means that this worker has lost the task, which it is about to learn. */
-  private void finishCommit(Commit commit, Outcome outcome) {
+  /**
+   * The task is in a later epoch, and may still be here after an aborted migration. The command may
+   * then have been a repeat of one that took effect, which only the record shows.
+   */
+  private void checkRejection(Commit commit) {
+    Command.CommitCheckpoint command = commit.command;
+    worker
+        .loop()
+        .whenSucceeded(
+            worker.control().describeTask(command.task()),
+            record ->
+                finishCommit(
+                    commit,
+                    !Objects.equals(command.checkpoint(), command.parent())
+                        && Objects.equals(command.checkpoint(), record.checkpoint())));
+  }
+
+  private void finishCommit(Commit commit, boolean isAccepted) {
     outcomeCount++;
-    if (outcome.isAccepted()) {
+    if (isAccepted) {
       commit.checkpointer.recordLogIndex(commit.command.startIndex());
       commit.onAccepted.run();
+    } else {
+      commit.checkpointer.recordRejection();
     }
     commit.checkpointer.getOwnedTask().unlock();
   }

@@ -139,7 +139,9 @@ final class CheckpointScheduler {
   }
 
   private void runPendingCapture(TaskCheckpointer checkpointer) {
-    if (pendingCaptures.remove(checkpointer)) {
+    if (!checkpointer.canCapture()) {
+      cancelPendingCapture(checkpointer); // A migration has frozen it at the end of this block.
+    } else if (pendingCaptures.remove(checkpointer)) {
       captureTask(checkpointer);
       stopAwaitingTask(checkpointer);
     }

@@ -31,9 +31,7 @@ public final class CutService {
 
   /** The steps of a cut, in order. Each also defers the deletion of objects. */
   public enum Step {
-    /**
-     * Locks each running task, once its checkpoint or migration has ended. Repeat it until then.
-     */
+    /** Locks each running task, once its checkpoint has ended. Repeat it until then. */
     LOCK,
     /** Starts no slow call before the capture, so that the next steps are answered at once. */
     DEFER_SLOW_CALLS,
@@ -214,6 +212,7 @@ public final class CutService {
     void releaseTask() {
       if (holdsLock() && !owned.isClosed()) {
         task.setSuspended(false);
+        owned.setInBackup(false);
         owned.unlock();
       }
       if (phase != Phase.CAPTURED) {
@@ -224,6 +223,7 @@ public final class CutService {
     private void onLocked() {
       if (phase == Phase.AWAITING_LOCK) {
         phase = Phase.LOCKED;
+        owned.setInBackup(true);
       } else {
         owned.unlock();
       }
@@ -232,7 +232,11 @@ public final class CutService {
     private void captureTask() {
       if (phase == Phase.AWAITING_BLOCK_END) {
         phase = Phase.CAPTURED;
-        checkpointer.requireManifest(name -> checkpoint = name);
+        checkpointer.requireManifest(
+            name -> {
+              checkpoint = name;
+              owned.setInBackup(false);
+            });
         table.getCheckpoints().captureTask(checkpointer);
         task.setSuspended(false);
       }

@@ -1,15 +1,28 @@
 package dev.ebb.worker.ownership;
 
-import dev.ebb.state.RunFile;
+import dev.ebb.worker.format.TaskSnapshot;
 import dev.ebb.worker.task.Task;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A task on its owner, with the owner's copy of the ownership record. */
 public final class OwnedTask {
+  /** Follows the task's checkpoints, of which one at a time is pending. */
+  public interface CheckpointObserver {
+    /** Runs directly after the store's capture. */
+    void onCaptured(TaskSnapshot snapshot);
+
+    /** Runs before the commit is submitted. It may be rejected. */
+    void onUploaded(Checkpoint checkpoint);
+
+    void onCommitted();
+  }
+
   private final Task task;
   private final ArrayDeque<Runnable> lockWaiters = new ArrayDeque<>();
 
@@ -18,7 +31,10 @@ public final class OwnedTask {
 
   private int epoch;
   private @Nullable String checkpoint;
+  private @Nullable Checkpoint pendingCheckpoint;
+  private @Nullable CheckpointObserver observer;
   private boolean isLocked;
+  private boolean isInBackup;
   private boolean isClosed;
 
   public OwnedTask(Task task, int epoch, @Nullable String checkpoint) {
@@ -48,13 +64,39 @@ public final class OwnedTask {
     task.getStore().setEpoch(epoch);
   }
 
-  /** Takes note of uploaded runs, so that they are deleted once a checkpoint omits them. */
-  public void addUploadedRuns(List<RunFile> runs) {
-    knownObjects.addAll(RunFile.listUnbundledNames(runs));
+  /** Returns the checkpoint that is uploaded, and whose commit has no outcome yet. */
+  public Optional<Checkpoint> findPendingCheckpoint() {
+    return Optional.ofNullable(pendingCheckpoint);
   }
 
-  /** Runs {@code action} once no checkpoint or migration is in progress. It must unlock. */
-  public void lock(Runnable action) {
+  public void setCheckpointObserver(@Nullable CheckpointObserver observer) {
+    this.observer = observer;
+  }
+
+  /** Returns whether a backup has locked the task, or awaits the commit of its capture. */
+  public boolean isInBackup() {
+    return isInBackup;
+  }
+
+  void setInBackup(boolean isInBackup) {
+    this.isInBackup = isInBackup;
+  }
+
+  void recordCapture(TaskSnapshot snapshot) {
+    notifyObserver(current -> current.onCaptured(snapshot));
+  }
+
+  void recordUpload(Checkpoint uploaded) {
+    pendingCheckpoint = uploaded;
+    notifyObserver(current -> current.onUploaded(uploaded));
+  }
+
+  void recordRejection() {
+    pendingCheckpoint = null;
+  }
+
+  /** Runs {@code action} once no checkpoint or backup is in progress. It must unlock. */
+  void lock(Runnable action) {
     if (isLocked) {
       lockWaiters.add(action);
     } else {
@@ -63,7 +105,7 @@ public final class OwnedTask {
     }
   }
 
-  public void unlock() {
+  void unlock() {
     Runnable next = lockWaiters.poll();
     isLocked = next != null;
     if (next != null) {
@@ -78,6 +120,8 @@ public final class OwnedTask {
   /** Records a committed checkpoint, and returns the known objects that it does not refer to. */
   List<String> replaceCheckpoint(String name, Set<String> objects) {
     checkpoint = name;
+    pendingCheckpoint = null;
+    notifyObserver(CheckpointObserver::onCommitted);
     List<String> dropped =
         knownObjects.stream().filter(object -> !objects.contains(object)).toList();
     knownObjects.clear();
@@ -88,5 +132,11 @@ public final class OwnedTask {
   void close() {
     isClosed = true;
     task.close();
+  }
+
+  private void notifyObserver(Consumer<CheckpointObserver> notification) {
+    if (observer != null && !isClosed) {
+      notification.accept(observer);
+    }
   }
 }

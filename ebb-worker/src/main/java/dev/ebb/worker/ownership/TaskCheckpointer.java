@@ -49,7 +49,11 @@ final class TaskCheckpointer {
   }
 
   boolean canStart() {
-    return !owned.isLocked() && (task.isRunning() || task.isAwaitingCheckpoint());
+    return !owned.isLocked() && canCapture();
+  }
+
+  boolean canCapture() {
+    return task.isRunning() || task.isAwaitingCheckpoint();
   }
 
   /**
@@ -81,6 +85,7 @@ final class TaskCheckpointer {
   /** Call it between blocks, with the task's lock. */
   Capture captureTask(Predicate<String> isSparse) {
     TaskSnapshot snapshot = task.takeSnapshot();
+    task.getChangelogRecorder().onCheckpointCaptured(snapshot);
     capturedVersion = task.getVersion();
     capturedExecutionNanos = task.getTotalExecutionNanos();
     task.getStore().prepareCheckpoints(isSparse);
@@ -118,12 +123,19 @@ final class TaskCheckpointer {
     committedLogIndex = logIndex;
   }
 
-  void recordManifest(String name, Manifest manifest) {
+  /** The store takes the rejected capture for saved, so the next one must write a manifest. */
+  void recordRejection() {
+    committedBlockNumber = -1;
+    owned.recordRejection();
+  }
+
+  /** {@code epoch} is that of the capture. */
+  void recordManifest(String name, Manifest manifest, int epoch) {
     committedBlockNumber = manifest.snapshot().nextBlockNumber();
     task.markCheckpointed(committedBlockNumber);
     committedUnprocessedCount = manifest.snapshot().blocks().size();
     task.getChangelogRecorder().onCheckpointCommitted(manifest.snapshot());
-    collectGarbage(name, manifest);
+    collectGarbage(name, manifest, epoch);
     if (task.isAwaitingCheckpoint()) {
       task.resume();
     }
@@ -143,11 +155,11 @@ final class TaskCheckpointer {
   }
 
   /** Deletes the task's own objects. {@link BundleCollector} deletes the shared ones. */
-  private void collectGarbage(String name, Manifest manifest) {
+  private void collectGarbage(String name, Manifest manifest, int epoch) {
     Set<String> objects = RunFile.listUnbundledNames(manifest.runs());
     worker.checkpointStore().deleteObjects(owned.replaceCheckpoint(name, objects));
-    if (collectedEpoch < owned.getEpoch()) {
-      collectedEpoch = owned.getEpoch();
+    if (collectedEpoch < epoch) {
+      collectedEpoch = epoch;
       worker.checkpointStore().deleteEarlierEpochs(task.getId(), collectedEpoch, objects);
     }
   }

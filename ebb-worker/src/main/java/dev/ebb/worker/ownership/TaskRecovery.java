@@ -15,7 +15,9 @@ import dev.ebb.log.recovery.PrefetchingReader;
 import dev.ebb.state.TaskStore;
 import dev.ebb.worker.format.LogParts;
 import dev.ebb.worker.format.LogRecord;
+import dev.ebb.worker.format.TaskSnapshot;
 import dev.ebb.worker.task.Task;
+import dev.ebb.worker.task.TransientState;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -28,8 +30,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Rebuilds a task from its ownership record: loads the checkpoint, then replays the log ranges.
- * While it cannot go on, it watches that record for an operator's decision.
+ * Rebuilds a task from its ownership record: promotes its standby or loads the checkpoint, then
+ * replays what the log ranges have beyond that. While it cannot go on, it watches that record for
+ * an operator's decision.
  *
  * <p>It can start speculatively, while the previous owner is only suspected. Until its route is
  * confirmed, the task then repeats what that owner has logged, stores nothing and admits nothing.
@@ -57,10 +60,12 @@ final class TaskRecovery implements AutoCloseable {
   private final Route route;
   private final WorkerServices worker;
   private final PrefetchBudget prefetchBudget;
+  private final Promotion.Source standbys;
   private final Listener listener;
   private @Nullable PrefetchingReader reader;
   private CompletableFuture<TaskStore> opening = new CompletableFuture<>();
   private @Nullable Task loadedTask;
+  private @Nullable Promotion promotion;
 
   /** The previous owner's record from which the task is loaded, until the route is confirmed. */
   private @Nullable Ownership speculationBase;
@@ -78,7 +83,12 @@ final class TaskRecovery implements AutoCloseable {
   private long pollCount;
 
   TaskRecovery(
-      Route route, WorkerServices worker, PrefetchBudget prefetchBudget, Listener listener) {
+      Route route,
+      WorkerServices worker,
+      PrefetchBudget prefetchBudget,
+      Promotion.Source standbys,
+      Listener listener) {
+    this.standbys = standbys;
     this.route = route;
     this.worker = worker;
     this.prefetchBudget = prefetchBudget;
@@ -113,7 +123,10 @@ final class TaskRecovery implements AutoCloseable {
     if (reader != null) {
       reader.retryNow();
     }
-    readOwnership();
+    worker
+        .control()
+        .findOwnRecord(route)
+        .ifPresentOrElse(this::followOwnership, this::readOwnership);
   }
 
   /** Returns whether the task is still to be loaded, or to receive blocks. */
@@ -166,14 +179,17 @@ final class TaskRecovery implements AutoCloseable {
   private void poll() {
     boolean isWaitingForLog = reader != null && !reader.describeWait().isEmpty();
     if (loadedTask != null && loadedTask.isServing()) {
-      LOG.info(
-          "{} recovered in {} ms, with {} ms for its checkpoint, {} ms for its log and {} ms of"
-              + " execution",
-          route.task(),
-          getElapsedMs(),
-          loadMs,
-          logReadMs,
-          loadedTask.getTotalExecutionNanos() / 1_000_000);
+      if (findTransientState() == null) {
+        LOG.info(
+            "{} recovered in {} ms, with {} ms for its {}, {} ms for its log and {} ms of"
+                + " execution",
+            route.task(),
+            getElapsedMs(),
+            loadMs,
+            promotion == null ? "checkpoint" : "standby",
+            logReadMs,
+            loadedTask.getTotalExecutionNanos() / 1_000_000);
+      }
       listener.onRecovered(route.task());
     } else if (++pollCount % POLLS_PER_OWNERSHIP_READ == 0
         && !isReadingOwnership
@@ -190,20 +206,26 @@ final class TaskRecovery implements AutoCloseable {
         worker.control().describeTask(route.task()),
         ownership -> {
           isReadingOwnership = false;
-          // A later epoch means that this worker is fenced, which it is about to learn.
-          if (ownership.epoch() != route.epoch()) {
-            return;
-          }
-          if (speculationBase != null) {
-            endSpeculation(speculationBase, ownership);
-          } else {
-            faults = ownership.faults();
-            applyOverride();
-            if (!hasStartedLoading && !faults.isCrashLimitReached()) {
-              loadCheckpoint(ownership);
-            }
-          }
+          followOwnership(ownership);
         });
+  }
+
+  private void followOwnership(Ownership ownership) {
+    // A later epoch means that this worker is fenced, which it is about to learn.
+    if (ownership.epoch() != route.epoch()) {
+      return;
+    }
+    if (speculationBase != null) {
+      endSpeculation(speculationBase, ownership);
+      return;
+    }
+    faults = ownership.faults();
+    applyOverride();
+    if (!hasStartedLoading && !faults.isCrashLimitReached()) {
+      Optional.ofNullable(standbys.promoteStandby(ownership))
+          .ifPresentOrElse(
+              promoted -> openStandby(ownership, promoted), () -> loadCheckpoint(ownership));
+    }
   }
 
   private void endSpeculation(Ownership base, Ownership current) {
@@ -219,11 +241,28 @@ final class TaskRecovery implements AutoCloseable {
 
   private void activateTask(Task task, Ownership ownership) {
     task.getStore().activate();
-    task.watchPreviousOwners(createRejoinCheck(worker.control(), ownership.ranges()));
+    if (findTransientState() == null) {
+      task.watchPreviousOwners(createRejoinCheck(worker.control(), ownership.ranges()));
+    }
     listener.onLoaded(new OwnedTask(task, route.epoch(), ownership.checkpoint()));
     if (isLogRead) {
-      task.getReplay().markEndOfLog();
+      markEndOfLog(task);
     }
+  }
+
+  /** A task that was handed over goes on where it was frozen, with the backlog that it had. */
+  private void markEndOfLog(Task task) {
+    TransientState transientState = findTransientState();
+    if (transientState != null) {
+      task.restoreTransientState(transientState);
+      task.getReplay().serveBeforeBacklog(Objects.requireNonNull(promotion).onServing());
+    }
+    task.getReplay().markEndOfLog();
+  }
+
+  /** Returns null unless the previous owner has handed the task over. */
+  private @Nullable TransientState findTransientState() {
+    return promotion == null ? null : promotion.transientState();
   }
 
   private static BooleanSupplier createRejoinCheck(ControlPlane control, List<LogRange> ranges) {
@@ -259,28 +298,71 @@ final class TaskRecovery implements AutoCloseable {
       return;
     }
     // The open range in this worker's own log has nothing for the task yet.
-    List<LogReader> readers =
+    startReading(
         ownership.ranges().stream()
             .filter(
                 range -> range.endIndex() != LogRange.OPEN || !range.writer().equals(route.owner()))
-            .map(this::createReader)
-            .toList();
-    reader = new PrefetchingReader(worker.loop(), prefetchBudget, readers);
+            .toList());
     opening = worker.stateEngine().open(route.task(), route.epoch(), manifest.runs(), null);
+    whenOpened(
+        store -> {
+          store.adoptWorkingSet(manifest.workingSet());
+          store.preloadState();
+          startReplay(ownership, createTask(store, manifest.snapshot()));
+        },
+        /* onFailure= */ () -> {});
+  }
+
+  private void openStandby(Ownership ownership, Promotion promoted) {
+    hasStartedLoading = true;
+    promotion = promoted;
+    Cut cut = promoted.cut();
+    startReading(cut.listLaterRanges(ownership.ranges(), promoted.previousOwner()));
+    opening = promoted.store();
+    whenOpened(
+        store -> {
+          Task task = createTask(store, cut.snapshot());
+          task.getReplay().restrictChangelog(cut.seriesBase());
+          startReplay(ownership, task);
+        },
+        () -> {
+          promotion = null;
+          Objects.requireNonNull(reader).close();
+          reader = null;
+          loadCheckpoint(ownership);
+        });
+  }
+
+  private void startReading(List<LogRange> ranges) {
+    reader =
+        new PrefetchingReader(
+            worker.loop(), prefetchBudget, ranges.stream().map(this::createReader).toList());
+  }
+
+  private void whenOpened(Consumer<TaskStore> onOpened, Runnable onFailure) {
     worker
         .loop()
         .whenComplete(
-            opening, store -> createTask(ownership, manifest, store), /* cancellation */ _ -> {});
+            opening,
+            store -> {
+              if (isClosed) {
+                store.close();
+              } else {
+                onOpened.accept(store);
+              }
+            },
+            _ -> {
+              if (!isClosed) {
+                onFailure.run();
+              }
+            });
   }
 
-  private void createTask(Ownership ownership, Manifest manifest, TaskStore store) {
-    if (isClosed) {
-      store.close();
-      return;
-    }
-    store.adoptWorkingSet(manifest.workingSet());
-    store.preloadState();
-    var task = new Task(route.task(), worker.taskServices(), store, manifest.snapshot());
+  private Task createTask(TaskStore store, TaskSnapshot snapshot) {
+    return new Task(route.task(), worker.taskServices(), store, snapshot);
+  }
+
+  private void startReplay(Ownership ownership, Task task) {
     task.getCallGuard().addRecordsToSkip(faults.recordsToSkip());
     loadedTask = task;
     loadMs = getElapsedMs();
@@ -305,7 +387,7 @@ final class TaskRecovery implements AutoCloseable {
           if (payloads.isEmpty()) {
             isLogRead = true;
             if (speculationBase == null) {
-              task.getReplay().markEndOfLog();
+              markEndOfLog(task);
             }
           } else {
             List<LogRecord> records = LogParts.decodeRecords(task.getId(), payloads);

@@ -40,6 +40,7 @@ public final class TaskTable implements AutoCloseable {
   private final Map<TaskId, TaskRecovery> speculativeRecoveries = new LinkedHashMap<>();
   private final Set<TaskId> tasksAwaitingOutcome = new HashSet<>();
   private final CheckpointScheduler checkpoints;
+  private Promotion.Source standbys = _ -> null;
   private long rangeAdvanceNanos;
   private boolean isAdvancingRanges;
   private boolean isClosed;
@@ -48,6 +49,10 @@ public final class TaskTable implements AutoCloseable {
     this.worker = worker;
     checkpoints = new CheckpointScheduler(worker, checkpointInterval, tasks::containsKey);
     rangeAdvanceNanos = worker.loop().getNanoTime();
+  }
+
+  public void setStandbys(Promotion.Source standbys) {
+    this.standbys = standbys;
   }
 
   public @Nullable OwnedTask getOwnedTask(TaskId id) {
@@ -87,8 +92,7 @@ public final class TaskTable implements AutoCloseable {
     return recoveries.containsKey(id);
   }
 
-  public void add(OwnedTask owned) {
-    cancelSpeculation(owned.getTask().getId());
+  private void add(OwnedTask owned) {
     tasks.put(owned.getTask().getId(), owned);
     checkpoints.addTask(owned);
   }
@@ -98,6 +102,7 @@ public final class TaskTable implements AutoCloseable {
    * the outcome, so routes are ignored until {@code callback} has acted on the outcome.
    */
   public void claimNextEpoch(TaskId id, Command command, Consumer<Outcome> callback) {
+    cancelSpeculation(id);
     tasksAwaitingOutcome.add(id);
     worker
         .loop()
@@ -287,6 +292,7 @@ public final class TaskTable implements AutoCloseable {
         route,
         worker,
         prefetchBudget,
+        standbys,
         new TaskRecovery.Listener() {
           @Override
           public void onLoaded(OwnedTask task) {

@@ -16,6 +16,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -33,13 +34,16 @@ public final class Replay {
   private final CallGuard callGuard;
   private final Runnable scheduleTask;
   private final NavigableMap<Long, LogRecord.Checksums> checksumsByBlock = new TreeMap<>();
-  private final long firstBlockNumber;
+
+  /** The latest series of changelogs that fits the store from which the replay starts. */
+  private long maxSeriesBase;
 
   /** The block after those that were repeated from their effects, which must be the first ones. */
   private long changelogEndNumber;
 
   private RecoveryOverride waiver = RecoveryOverride.NONE;
   private @Nullable Runnable onStarved;
+  private @Nullable Runnable onServing;
   private boolean hasNewChecksums;
 
   Replay(
@@ -57,8 +61,22 @@ public final class Replay {
     this.outputs = outputs;
     this.callGuard = callGuard;
     this.scheduleTask = scheduleTask;
-    firstBlockNumber = inbox.getReleasedEndNumber();
-    changelogEndNumber = firstBlockNumber;
+    maxSeriesBase = inbox.getReleasedEndNumber();
+    changelogEndNumber = maxSeriesBase;
+  }
+
+  /**
+   * Applies no series of changelogs after {@code seriesBase}. A standby's store fits only the
+   * series that its cut has named: a later one can start between the same two blocks, on another
+   * store.
+   */
+  public void restrictChangelog(long seriesBase) {
+    maxSeriesBase = seriesBase;
+  }
+
+  /** Ends the replay as soon as {@link #finishBefore} can, and then runs {@code onServing}. */
+  public void serveBeforeBacklog(Runnable onServing) {
+    this.onServing = onServing;
   }
 
   /** Adds records from an earlier owner's log, and runs {@code readMore} when it needs more. */
@@ -85,6 +103,9 @@ public final class Replay {
   public void markEndOfLog() {
     if (lifecycle.getPhase() == Phase.REPLAYING) {
       lifecycle.setPhase(Phase.CATCHING_UP);
+      if (onServing != null) {
+        advance();
+      }
       scheduleTask.run();
     }
   }
@@ -151,7 +172,7 @@ public final class Replay {
     LogRecord.Checksums checksums = findChecksums(block);
     return checksums != null
         && checksums.effects() != null
-        && checksums.effects().baseBlockNumber() <= firstBlockNumber
+        && checksums.effects().baseBlockNumber() <= maxSeriesBase
         && block.number() == changelogEndNumber;
   }
 
@@ -204,6 +225,8 @@ public final class Replay {
     Runnable readMore = onStarved;
     if (lifecycle.getPhase() == Phase.CATCHING_UP && block == null) {
       finish();
+    } else if (lifecycle.getPhase() == Phase.CATCHING_UP && block != null && onServing != null) {
+      finishBefore(block);
     } else if (lifecycle.getPhase() == Phase.REPLAYING
         && readMore != null
         && (block == null || !hasReadPast(block))) {
@@ -226,6 +249,7 @@ public final class Replay {
   private void finish() {
     if (waiver == RecoveryOverride.NONE) {
       lifecycle.setPhase(Phase.RUNNING);
+      Optional.ofNullable(onServing).ifPresent(Runnable::run);
       return;
     }
     lifecycle.setPhase(Phase.AWAITING_CHECKPOINT);

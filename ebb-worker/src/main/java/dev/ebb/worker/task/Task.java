@@ -246,6 +246,11 @@ public final class Task {
     execution.runBetweenBlocks(action);
   }
 
+  /** Runs {@code action} at once if the task is idle, and otherwise after its next block. */
+  public void runAfterNextBlock(Runnable action) {
+    execution.runAfterNextBlock(action);
+  }
+
   /** A migration waits for the ends of the task's blocks, so a long one gets more turns. */
   public void setLeaving(boolean isLeaving) {
     execution.setLeaving(isLeaving);
@@ -254,21 +259,23 @@ public final class Task {
   /** Captures the task with all inputs admitted so far, logged or not. Call it between blocks. */
   public TaskSnapshot takeSnapshot() {
     inbox.sealIfOpen();
-    var snapshot =
-        new TaskSnapshot(
-            inbox.getNextBlockNumber(),
-            inbox.getBlockTimeMs(),
-            inbox.listUnprocessedBlocks(),
-            positions.getNextIngressOffset(),
-            positions.getProducers().takeSnapshot(),
-            positions.listSources(),
-            outbox.takeSnapshot(),
-            outputs.takeSnapshot(),
-            state.getTableNames(),
-            state.getSchemas().takeSnapshot(),
-            binding.takeSnapshot());
-    effects.onSnapshotTaken(snapshot);
-    return snapshot;
+    return new TaskSnapshot(
+        inbox.getNextBlockNumber(),
+        inbox.getBlockTimeMs(),
+        inbox.listUnprocessedBlocks(),
+        positions.getNextIngressOffset(),
+        positions.getProducers().takeSnapshot(),
+        positions.listSources(),
+        outbox.takeSnapshot(),
+        outputs.takeSnapshot(),
+        state.getTableNames(),
+        state.getSchemas().takeSnapshot(),
+        binding.takeSnapshot());
+  }
+
+  /** Returns an {@code earlier} snapshot without the slices that have been acknowledged since. */
+  public TaskSnapshot removeAcknowledgedSlices(TaskSnapshot earlier) {
+    return earlier.withChannels(outbox.removeAcknowledgedSlices(earlier.channels()));
   }
 
   /** Records that a committed checkpoint holds the inputs before {@code nextBlockNumber}. */
@@ -316,12 +323,12 @@ public final class Task {
     outbox.setRetainingSlices(isSuspended);
   }
 
-  /** Stops admitting and processing until {@link #resume}. Call it between blocks. */
+  /** Stops admitting and processing until {@link #resume}, also in the middle of a block. */
   public void freeze() {
     lifecycle.setPhase(Phase.FROZEN);
   }
 
-  /** Starts a task that was frozen, here or on its previous owner, or that awaited a checkpoint. */
+  /** Starts a task that was frozen, or that awaited a checkpoint. */
   public void resume() {
     lifecycle.setPhase(Phase.RUNNING);
     advance();
@@ -465,7 +472,12 @@ public final class Task {
     }
   }
 
-  long getNextBlockNumber() {
+  /** Returns the number after the last block that is both processed and durable. */
+  public long getReleasedEndBlockNumber() {
+    return inbox.getReleasedEndNumber();
+  }
+
+  public long getNextBlockNumber() {
     return inbox.getNextBlockNumber();
   }
 

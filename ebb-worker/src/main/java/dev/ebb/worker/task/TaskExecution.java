@@ -96,6 +96,14 @@ final class TaskExecution {
     }
   }
 
+  void runAfterNextBlock(Runnable action) {
+    if (inbox.peekUnprocessed() == null) {
+      action.run();
+    } else {
+      runner.runAfterBlock(action);
+    }
+  }
+
   void setLeaving(boolean isLeaving) {
     scheduler.setLeaving(this, isLeaving);
   }

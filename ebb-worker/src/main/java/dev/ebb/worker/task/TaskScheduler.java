@@ -151,9 +151,7 @@ public final class TaskScheduler {
    */
   private void prioritizeLeavingTask() {
     for (TaskExecution task : leavingTasks) {
-      if (task.hasActionAfterBlock()
-          && task.getBlockExecutionNanos() >= MAX_EXCLUSIVE_NANOS
-          && urgentTasks.contains(task)) {
+      if (task.hasActionAfterBlock() && urgentTasks.contains(task)) {
         urgentTasks.addFirst(task);
         return;
       }

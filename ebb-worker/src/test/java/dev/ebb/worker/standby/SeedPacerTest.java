@@ -1,27 +1,26 @@
-package dev.ebb.worker.migration;
+package dev.ebb.worker.standby;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ebb.cluster.background.BackgroundScheduler;
 import dev.ebb.simulation.Simulation;
-import dev.ebb.state.TransferPacer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-final class CopyPacerTest {
+final class SeedPacerTest {
   private final Simulation simulation = new Simulation(1);
   private final List<String> chunks = new ArrayList<>();
 
   @Test
-  void saturatedWorkerFinishesOneCopyAfterTheOtherAtTheGuaranteedRate() {
+  void saturatedWorkerFinishesOneSeedAfterTheOtherAtTheGuaranteedRate() {
     var loop = simulation.addMachine("worker").getLoop();
     var scheduler = new BackgroundScheduler(loop);
     scheduler.setWorkerLoad(1);
-    var pacer = new CopyPacer(loop, scheduler);
-    TransferPacer older = pacer.addCopy();
-    sendChunks(pacer.addCopy(), "newer", 3);
+    var pacer = new SeedPacer(loop, scheduler);
+    SeedPacer.Seed older = pacer.addSeed();
+    sendChunks(pacer.addSeed(), "newer", 3);
     sendChunks(older, "older", 3);
 
     simulation.runFor(Duration.ofMillis(75));
@@ -32,13 +31,13 @@ final class CopyPacerTest {
     assertThat(chunks).endsWith("newer", "newer", "newer");
   }
 
-  private void sendChunks(TransferPacer copy, String copyName, int chunkCount) {
+  private void sendChunks(SeedPacer.Seed seed, String seedName, int chunkCount) {
     if (chunkCount > 0) {
-      copy.submitStep(
-          StateCopy.CHUNK_BYTES,
+      seed.submitStep(
+          ChunkSender.CHUNK_BYTES,
           () -> {
-            chunks.add(copyName);
-            sendChunks(copy, copyName, chunkCount - 1);
+            chunks.add(seedName);
+            sendChunks(seed, seedName, chunkCount - 1);
           });
     }
   }

@@ -1,0 +1,181 @@
+package dev.ebb.worker.standby;
+
+import dev.ebb.api.codec.Bytes;
+import java.io.IOException;
+
+/**
+ * Sends the chunks of one change feed, within the holder's window. A seed and hot rows wait for the
+ * background budget, and later deltas for the {@link DeltaBudget}, unless a migration needs them.
+ */
+final class ChunkSender {
+  static final int CHUNK_BYTES = 256 << 10;
+
+  /**
+   * The bytes that may be unacknowledged. The holder answers at least each {@link #CHUNK_BYTES}.
+   */
+  private static final long WINDOW_BYTES = 4L * CHUNK_BYTES;
+
+  /** How the feed's chunks are paced. */
+  enum Pace {
+    STANDING,
+    /** The seed stays in the background, unless the owner is saturated. */
+    MIGRATING,
+    UNPACED,
+    /** The task may write only half as fast as its deltas are sent. */
+    THROTTLING
+  }
+
+  private final FeedServices services;
+  private final StandbyLink link;
+  private final long stream;
+  private final ChangeFeed changes;
+  private final SeedPacer.Seed seed;
+  private final Runnable onSeedStep;
+  private Pace pace = Pace.STANDING;
+  private long sentPosition;
+  private long acknowledgedPosition = -1;
+  private long lastCutNumber;
+  private long maxBacklogBytes = Long.MAX_VALUE;
+  private boolean isAwaitingSeedStep;
+  private boolean hasSeedStep;
+
+  /** {@code onSeedStep} runs when the background budget allows another chunk. */
+  ChunkSender(
+      FeedServices services,
+      StandbyLink link,
+      long stream,
+      ChangeFeed changes,
+      Runnable onSeedStep) {
+    this.services = services;
+    this.link = link;
+    this.stream = stream;
+    this.changes = changes;
+    this.onSeedStep = onSeedStep;
+    seed = services.pacer().addSeed();
+  }
+
+  void setPace(Pace next) {
+    pace = next;
+    seed.setMigrating(next != Pace.STANDING);
+    limitBacklog(next == Pace.THROTTLING ? changes.getBacklogBytes() : Long.MAX_VALUE);
+  }
+
+  /** Ends a delta, and returns the number of its cut. */
+  long cutDelta(boolean isCapture) {
+    lastCutNumber = isCapture ? changes.cutAtCheckpoint() : changes.cut();
+    return lastCutNumber;
+  }
+
+  long getLastCutNumber() {
+    return lastCutNumber;
+  }
+
+  long getLastSentCutNumber() {
+    return changes.getLastReadCut();
+  }
+
+  long getBacklogBytes() {
+    return changes.getBacklogBytes();
+  }
+
+  long getSentBytes() {
+    return sentPosition;
+  }
+
+  boolean hasUnsentDeltas() {
+    return changes.getLastReadCut() < lastCutNumber;
+  }
+
+  boolean hasSentSeed() {
+    return changes.getLastReadCut() > 0 && changes.getRemainingHotBytes() == 0;
+  }
+
+  /** Returns whether the holder has opened the standby, and takes more bytes. */
+  boolean isWindowOpen() {
+    return acknowledgedPosition >= 0 && sentPosition - acknowledgedPosition < WINDOW_BYTES;
+  }
+
+  void onAcknowledged(long position) {
+    acknowledgedPosition = Math.max(acknowledgedPosition, position);
+  }
+
+  /** Counts a snapshot against the window and the budget, and returns the stream's new position. */
+  long addSnapshotBytes(long byteCount) {
+    consumeBudget(byteCount);
+    sentPosition += byteCount;
+    return sentPosition;
+  }
+
+  /**
+   * Sends the seed and the hot rows as far as it may, and also later deltas if {@code
+   * areDeltasDue}. Returns false if it has to be called again after a spill.
+   */
+  boolean sendChunks(boolean areDeltasDue) throws IOException {
+    while (isWindowOpen()) {
+      boolean isSeed = changes.getLastReadCut() == 0 || !hasUnsentDeltas();
+      boolean isPaced = isSeed && isSeedPaced();
+      if (isSeed ? hasSentSeed() || (isPaced && !takeSeedStep()) : !maySendDeltas(areDeltasDue)) {
+        return true;
+      }
+      Bytes rows = changes.readChunk(CHUNK_BYTES);
+      if (rows.length() == 0) {
+        return !hasUnsentDeltas();
+      }
+      if (!isSeed) {
+        consumeBudget(rows.length());
+      }
+      sentPosition += rows.length();
+      link.send(
+          new StandbyMessage.Chunk(
+              stream, services.compressor().apply(rows), sentPosition, isPaced));
+      if (pace == Pace.THROTTLING) {
+        // A task that is blocked could not reach the end of its block, and so the next cut.
+        limitBacklog(hasUnsentDeltas() ? maxBacklogBytes - rows.length() / 2 : Long.MAX_VALUE);
+      }
+    }
+    return true;
+  }
+
+  void close() {
+    changes.close();
+  }
+
+  private boolean isSeedPaced() {
+    return pace == Pace.STANDING
+        || (pace == Pace.MIGRATING && !services.isSaturated().getAsBoolean());
+  }
+
+  private boolean maySendDeltas(boolean areDeltasDue) {
+    return pace != Pace.STANDING || (areDeltasDue && services.budget().hasBytes());
+  }
+
+  private void consumeBudget(long byteCount) {
+    if (pace == Pace.STANDING) {
+      services.budget().consumeBytes(byteCount);
+    }
+  }
+
+  /** Returns whether the pacer has granted a chunk, and otherwise asks for one. */
+  private boolean takeSeedStep() {
+    if (hasSeedStep) {
+      hasSeedStep = false;
+      return true;
+    }
+    if (!isAwaitingSeedStep) {
+      isAwaitingSeedStep = true;
+      seed.submitStep(
+          Math.min(changes.getBacklogBytes() + changes.getRemainingHotBytes(), CHUNK_BYTES),
+          () -> {
+            isAwaitingSeedStep = false;
+            hasSeedStep = true;
+            onSeedStep.run();
+          });
+    }
+    return false;
+  }
+
+  private void limitBacklog(long byteCount) {
+    maxBacklogBytes = byteCount;
+    changes.limitBacklogBytes(byteCount);
+  }
+}

@@ -1,0 +1,262 @@
+package dev.ebb.worker.standby;
+
+import dev.ebb.api.codec.DecodingException;
+import dev.ebb.cluster.control.Route;
+import dev.ebb.cluster.io.Connection;
+import dev.ebb.cluster.metadata.Command;
+import dev.ebb.cluster.metadata.Ownership;
+import dev.ebb.cluster.metadata.RecoveryOverride;
+import dev.ebb.state.TaskStore;
+import dev.ebb.worker.format.Compression;
+import dev.ebb.worker.ownership.Cut;
+import dev.ebb.worker.ownership.Promotion;
+import dev.ebb.worker.ownership.WorkerServices;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The holder's side of one stream. It follows the owner's deltas, and claims the task at a
+ * handover. It outlasts its connection for a while, since the owner may have failed.
+ */
+final class Standby implements StandbyState.Listener {
+  private static final Duration READY_POLL_INTERVAL = Duration.ofMillis(10);
+
+  /** The working set comes from the object store, which may be down. */
+  private static final long MAX_WORKING_SET_WAIT_NANOS = Duration.ofSeconds(5).toNanos();
+
+  /** The worker that holds a standby. */
+  interface Holder {
+    boolean isSaturated();
+
+    /** Runs {@code action} once a new JVM has warmed up, or at once if {@code endsWarmUp}. */
+    void whenWarm(boolean endsWarmUp, Runnable action);
+
+    /** Submits {@code command}. Once that is accepted, the task's recovery promotes the standby. */
+    void claimTask(Command.TransferTask command, Runnable onRejected);
+
+    void onClosed(Standby standby);
+  }
+
+  private final WorkerServices worker;
+  private final Holder holder;
+  private final Connection<StandbyMessage> connection;
+  private final long stream;
+  private final StandbyState state;
+  private final SeedPacer.Seed seed;
+  private Route source;
+  private StandbyMessage.@Nullable Handover handover;
+  private long acknowledgedPosition;
+  private long workingSetDeadlineNanos;
+  private boolean isSeeded;
+  private boolean isReady;
+  private boolean isOffered;
+  private boolean isClosed;
+
+  Standby(
+      WorkerServices worker,
+      Holder holder,
+      Connection<StandbyMessage> connection,
+      StandbyMessage.Open open,
+      SeedPacer.Seed seed) {
+    this.worker = worker;
+    this.holder = holder;
+    this.connection = connection;
+    this.seed = seed;
+    stream = open.stream();
+    source = open.source();
+    state = new StandbyState(worker, source.task(), open.address(), open.base(), this);
+  }
+
+  /**
+   * Returns the owner, and the latest epoch that it has named. It has had no successor in between.
+   */
+  Route getSource() {
+    return source;
+  }
+
+  long getStream() {
+    return stream;
+  }
+
+  Connection<StandbyMessage> getConnection() {
+    return connection;
+  }
+
+  boolean isClaimingTask() {
+    return handover != null;
+  }
+
+  void start() {
+    state.openStore();
+  }
+
+  /** Returns whether the standby has once had its seed, the hot rows and the working set. */
+  boolean isReady() {
+    isReady =
+        isReady
+            || (isSeeded
+                && state.findAppliedCut() != null
+                && (!state.getStore().isLoadingWorkingSet()
+                    || worker.loop().getNanoTime() - workingSetDeadlineNanos >= 0));
+    return isReady;
+  }
+
+  /**
+   * Handles a message of the stream.
+   *
+   * @throws DecodingException if it is malformed or out of order
+   */
+  void onMessage(StandbyMessage message) {
+    switch (message) {
+      case StandbyMessage.Chunk chunk -> {
+        state.getStore().addChunk(Compression.decompress(chunk.rows()));
+        acknowledgePosition(chunk.position(), chunk.isPaced());
+      }
+      case StandbyMessage.Confirm confirm -> {
+        state.confirmCut(confirm.number(), confirm.cut());
+        adoptEpoch(confirm.cut().epoch());
+        acknowledgePosition(confirm.position(), /* isPaced= */ false);
+      }
+      case StandbyMessage.Seeded _ -> {
+        isSeeded = true;
+        workingSetDeadlineNanos = worker.loop().getNanoTime() + MAX_WORKING_SET_WAIT_NANOS;
+      }
+      case StandbyMessage.Uploaded uploaded ->
+          state.addUploadedCheckpoint(uploaded.cutNumber(), uploaded.checkpoint());
+      case StandbyMessage.Committed _ -> state.commitCheckpoint();
+      case StandbyMessage.Offer offer -> {
+        setOffered(true);
+        holder.whenWarm(offer.endsWarmUp(), this::answerOffer);
+      }
+      case StandbyMessage.Withdraw _ -> setOffered(false);
+      case StandbyMessage.Handover received -> claimTask(received);
+      case StandbyMessage.Close close -> closeUnlessClaiming(close.reason());
+      default -> throw new DecodingException("an owner has sent the holder's message " + message);
+    }
+  }
+
+  /** No migration can follow, so the store may be evicted again. */
+  void onDisconnected() {
+    setOffered(false);
+  }
+
+  /** Ends the standby, and returns it as a promotion if it fits {@code record}. */
+  @Nullable Promotion promote(Ownership record) {
+    boolean hasUsableRecord =
+        record.epoch() == source.epoch() + 1
+            && !record.faults().isCrashLimitReached()
+            && record.faults().waiver() == RecoveryOverride.NONE;
+    if (!hasUsableRecord || !state.tryRebase(record.checkpoint())) {
+      close("it does not fit the ownership record");
+      return null;
+    }
+    Cut cut = Objects.requireNonNull(state.findAppliedCut());
+    boolean isOwnerAlive = worker.control().findLiveMember(source.owner()) != null;
+    CompletableFuture<TaskStore> store = state.promoteStore(record.epoch(), isOwnerAlive);
+    releaseResources();
+    return new Promotion(
+        source.owner(),
+        cut,
+        store,
+        handover == null ? null : handover.transientState(),
+        () -> connection.send(new StandbyMessage.Resumed(stream)));
+  }
+
+  /** Leaves a claim's outcome to decide, since its standby may be the task by then. */
+  void closeUnlessClaiming(String reason) {
+    if (handover == null) {
+      close(reason);
+    }
+  }
+
+  void close(String reason) {
+    if (!isClosed) {
+      connection.send(new StandbyMessage.Close(stream, reason));
+      releaseResources();
+    }
+  }
+
+  @Override
+  public void onOpened() {
+    connection.send(new StandbyMessage.Ack(stream, 0));
+  }
+
+  @Override
+  public void onLost(String reason) {
+    close(reason);
+  }
+
+  private void releaseResources() {
+    isClosed = true;
+    state.close();
+    holder.onClosed(this);
+  }
+
+  private void adoptEpoch(int epoch) {
+    source = new Route(source.task(), Math.max(epoch, source.epoch()), source.owner());
+  }
+
+  private void setOffered(boolean isNowOffered) {
+    isOffered = isNowOffered;
+    seed.setMigrating(isOffered);
+    state.setRequired(isOffered || handover != null);
+    if (isOffered && acknowledgedPosition > 0) {
+      sendAck(acknowledgedPosition); // A paced answer may still be waiting.
+    }
+  }
+
+  /** A saturated worker answers late, so that owners send it fewer deltas. */
+  private void acknowledgePosition(long position, boolean isPaced) {
+    long byteCount = position - acknowledgedPosition;
+    if (byteCount < ChunkSender.CHUNK_BYTES) {
+      return;
+    }
+    acknowledgedPosition = position;
+    if (isPaced || (!isOffered && holder.isSaturated())) {
+      seed.submitStep(Math.min(byteCount, 2L * ChunkSender.CHUNK_BYTES), () -> sendAck(position));
+    } else {
+      sendAck(position);
+    }
+  }
+
+  private void sendAck(long position) {
+    if (!isClosed) {
+      state
+          .getStore()
+          .whenWritable(() -> connection.send(new StandbyMessage.Ack(stream, position)));
+    }
+  }
+
+  private void answerOffer() {
+    if (isClosed || !isOffered) {
+      return;
+    }
+    if (isReady()) {
+      connection.send(new StandbyMessage.Ready(stream));
+    } else {
+      worker.loop().schedule(READY_POLL_INTERVAL, this::answerOffer);
+    }
+  }
+
+  private void claimTask(StandbyMessage.Handover received) {
+    if (handover != null) {
+      return; // The source has retained the task, so the first claim is about to be rejected.
+    }
+    if (state.findAppliedCut() == null) {
+      close("the standby is at no cut");
+      return;
+    }
+    adoptEpoch(received.epoch());
+    handover = received;
+    holder.claimTask(
+        new Command.TransferTask(
+            source.task(),
+            received.epoch(),
+            worker.getIncarnation(),
+            received.logEndIndex(),
+            worker.taskServices().groupCommit().getNextIndex()),
+        () -> close("the transfer was rejected"));
+  }
+}

@@ -1,0 +1,384 @@
+package dev.ebb.worker.standby;
+
+import dev.ebb.api.codec.Bytes;
+import dev.ebb.cluster.Incarnation;
+import dev.ebb.cluster.control.Route;
+import dev.ebb.cluster.io.Network;
+import dev.ebb.worker.format.Block;
+import dev.ebb.worker.format.TaskSnapshot;
+import dev.ebb.worker.ownership.Checkpoint;
+import dev.ebb.worker.ownership.Cut;
+import dev.ebb.worker.ownership.OwnedTask;
+import dev.ebb.worker.ownership.WorkerServices;
+import dev.ebb.worker.task.Task;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The owner's side of one standby. It cuts the task between blocks, sends the rows that have
+ * changed, and confirms each cut once it is durable. A task never waits for it outside a migration.
+ */
+public final class StandbyFeed implements OwnedTask.CheckpointObserver {
+  /** A snapshot is one message, and one block's outputs can exceed the outbox's limit. */
+  public static final long MAX_SNAPSHOT_BYTES = Network.MAX_MESSAGE_BYTES / 2;
+
+  /** A task with longer queues is overloaded, and its periodic cuts would copy them each time. */
+  private static final long MAX_PERIODIC_QUEUED_BYTES = 1 << 20;
+
+  private static final long MAX_LAG_NANOS = Duration.ofSeconds(45).toNanos();
+  private static final Duration SPILL_POLL_INTERVAL = Duration.ofMillis(1);
+
+  /** A migration to the feed's standby. */
+  public interface Listener {
+    /** Reports that the standby is warm. */
+    void onReady();
+
+    /** Reports that the holder has consumed more of the feed, or that more has been sent. */
+    void onProgress();
+
+    void onResumed();
+
+    /** Reports that the feed has ended. */
+    void onClosed(String reason);
+  }
+
+  private final FeedServices services;
+  private final OwnedTask owned;
+  private final Task task;
+  private final StandbyLink link;
+  private final long stream;
+  private final BiConsumer<StandbyFeed, String> onClosed;
+  private final PendingCuts cuts;
+  private @Nullable ChunkSender sender;
+  private @Nullable Listener migration;
+  private StandbyMessage.@Nullable Offer offer;
+  private StandbyMessage.@Nullable Handover handover;
+  private long captureCutNumber;
+  private long cutBlockNumber;
+  private int cutEpoch;
+  private boolean isCutRequested;
+  private boolean isPolling;
+  private boolean isSeeded;
+  private @Nullable String closeReason;
+
+  /** {@code onClosed} receives the reason. */
+  StandbyFeed(
+      FeedServices services,
+      OwnedTask owned,
+      StandbyLink link,
+      BiConsumer<StandbyFeed, String> onClosed) {
+    this.services = services;
+    this.owned = owned;
+    this.link = link;
+    this.onClosed = onClosed;
+    task = owned.getTask();
+    cuts = new PendingCuts(task, services.worker().taskServices(), this::advance);
+    stream = link.addFeed(this);
+  }
+
+  /** Returns about how large {@code snapshot} is when it is encoded. */
+  public static long estimateBytes(TaskSnapshot snapshot) {
+    return snapshot.blocks().stream().mapToLong(Block::getSizeBytes).sum()
+        + snapshot.channels().stream()
+            .flatMap(channel -> channel.unacknowledged().stream())
+            .mapToLong(Block::getSizeBytes)
+            .sum()
+        + snapshot.combineBuffers().stream()
+            .flatMap(buffer -> buffer.records().stream())
+            .mapToLong(Bytes::length)
+            .sum();
+  }
+
+  public Incarnation getHolder() {
+    return link.getHolder();
+  }
+
+  /** Asks the holder to get ready for the task, and sends all deltas without delay from now on. */
+  public void startMigration(Listener listener, boolean endsWarmUp) {
+    migration = listener;
+    offer = new StandbyMessage.Offer(stream, endsWarmUp);
+    if (closeReason != null) {
+      listener.onClosed(closeReason);
+    } else if (sender != null) {
+      sendOffer(sender);
+      requestCut();
+      advance();
+    }
+  }
+
+  public void endHolderWarmUp() {
+    if (offer != null && !offer.endsWarmUp()) {
+      offer = new StandbyMessage.Offer(stream, /* endsWarmUp= */ true);
+      if (sender != null) {
+        link.send(offer);
+      }
+    }
+  }
+
+  /** Ends the pacing of a feed whose standby is ready, and perhaps throttles its task. */
+  public void hurryDeltas(boolean throttlesTask) {
+    getSender().setPace(throttlesTask ? ChunkSender.Pace.THROTTLING : ChunkSender.Pace.UNPACED);
+    advance();
+  }
+
+  /** Leaves the standby as it was before the migration. */
+  public void endMigration() {
+    migration = null;
+    offer = null;
+    handover = null;
+    if (sender != null && isActive()) {
+      sender.setPace(ChunkSender.Pace.STANDING);
+      link.send(new StandbyMessage.Withdraw(stream));
+    }
+  }
+
+  /** Returns whether all deltas so far are sent, and the holder takes more. */
+  public boolean isFlushed() {
+    return !getSender().hasUnsentDeltas() && getSender().isWindowOpen();
+  }
+
+  /** Returns about how many bytes of changed rows have not been sent. */
+  public long getBacklogBytes() {
+    return getSender().getBacklogBytes();
+  }
+
+  public long getSentBytes() {
+    return getSender().getSentBytes();
+  }
+
+  /** Cuts the task, which is between blocks and has just given {@code snapshot}. */
+  public void addCut(TaskSnapshot snapshot) {
+    addCut(snapshot, /* isCapture= */ false);
+  }
+
+  /**
+   * Hands the frozen task over, after its deltas. The log must hold all its blocks below {@code
+   * logEndIndex}. The holder replays those that follow the last cut.
+   *
+   * @param isAtLastCut whether the task was frozen at that cut, so that there are none
+   */
+  public void handOver(long logEndIndex, boolean isAtLastCut) {
+    if (isAtLastCut) {
+      cuts.setLastLogIndex(logEndIndex);
+    }
+    cuts.markDurable(getSender().getLastCutNumber());
+    handover =
+        new StandbyMessage.Handover(
+            stream, owned.getEpoch(), logEndIndex, task.getTransientState());
+    advance();
+  }
+
+  @Override
+  public void onCaptured(TaskSnapshot snapshot) {
+    captureCutNumber = addCut(snapshot, /* isCapture= */ true);
+    cuts.skipSettling(captureCutNumber);
+  }
+
+  /** Once the checkpoint is committed, the standby is useless without the cut of its capture. */
+  @Override
+  public void onUploaded(Checkpoint checkpoint) {
+    link.send(new StandbyMessage.Uploaded(stream, captureCutNumber, checkpoint));
+    cuts.commitBlocks();
+    advance();
+  }
+
+  @Override
+  public void onCommitted() {
+    link.send(new StandbyMessage.Committed(stream));
+  }
+
+  void start() {
+    task.runBetweenBlocks(this::openStream);
+  }
+
+  boolean isFeeding(OwnedTask source, Incarnation holder) {
+    return owned.equals(source) && link.getHolder().equals(holder);
+  }
+
+  boolean isMigrating() {
+    return migration != null;
+  }
+
+  void tick(boolean isCutDue) {
+    if (owned.isClosed()) {
+      if (migration == null) {
+        close("the task has left");
+      }
+    } else if (migration == null && cuts.getAgeNanos() > MAX_LAG_NANOS) {
+      close("the standby lags by over " + MAX_LAG_NANOS / 1_000_000_000 + " s");
+    } else if (sender != null) {
+      if (isCutDue && cuts.isEmpty() && task.getQueuedBytes() <= MAX_PERIODIC_QUEUED_BYTES) {
+        requestCut();
+      }
+      cuts.commitOverdueBlocks();
+      advance();
+    }
+  }
+
+  void onMessage(StandbyMessage message) {
+    switch (message) {
+      case StandbyMessage.Ack ack when sender != null -> {
+        sender.onAcknowledged(ack.position());
+        advance();
+      }
+      case StandbyMessage.Ready _ when migration != null && isSeeded -> migration.onReady();
+      case StandbyMessage.Resumed _ when migration != null -> migration.onResumed();
+      case StandbyMessage.Close close -> close(close.reason());
+      default -> {}
+    }
+  }
+
+  void close(String reason) {
+    if (closeReason != null) {
+      return;
+    }
+    closeReason = reason;
+    link.send(new StandbyMessage.Close(stream, reason));
+    link.removeFeed(stream);
+    if (sender != null) {
+      owned.setCheckpointObserver(null);
+      sender.close();
+    }
+    onClosed.accept(this, reason);
+    if (migration != null) {
+      migration.onClosed(reason);
+    }
+  }
+
+  private void openStream() {
+    if (!isActive()) {
+      return;
+    }
+    ChangeFeed changes = task.getStore().openChangeFeed().orElse(null);
+    if (changes == null) {
+      close("the state disk is full");
+      return;
+    }
+    var opened = new ChunkSender(services, link, stream, changes, this::advance);
+    sender = opened;
+    WorkerServices worker = services.worker();
+    link.send(
+        new StandbyMessage.Open(
+            stream,
+            new Route(task.getId(), owned.getEpoch(), worker.getIncarnation()),
+            worker.network().getAddress(),
+            link.getHolder(),
+            new Checkpoint(owned.getCheckpoint(), changes.getBase())));
+    owned
+        .findPendingCheckpoint()
+        .ifPresent(pending -> link.send(new StandbyMessage.Uploaded(stream, 0, pending)));
+    owned.setCheckpointObserver(this);
+    if (offer != null) {
+      sendOffer(opened);
+    }
+    cuts.skipSettling(addCut(task.takeSnapshot(), /* isCapture= */ false));
+  }
+
+  private void sendOffer(ChunkSender opened) {
+    opened.setPace(ChunkSender.Pace.MIGRATING);
+    link.send(Objects.requireNonNull(offer));
+  }
+
+  /** Seals no block early, so that a cut neither adds a block nor copies a round's inputs. */
+  private void requestCut() {
+    if (!isCutRequested) {
+      isCutRequested = true;
+      task.runAfterNextBlock(
+          () -> {
+            isCutRequested = false;
+            if (isActive() && task.isRunning() && hasChanges()) {
+              addCut(task.takeSnapshot(), /* isCapture= */ false);
+            }
+          });
+    }
+  }
+
+  private boolean hasChanges() {
+    return task.getNextBlockNumber() != cutBlockNumber
+        || owned.getEpoch() != cutEpoch
+        || getSender().getBacklogBytes() > 0;
+  }
+
+  private long addCut(TaskSnapshot snapshot, boolean isCapture) {
+    long number = getSender().cutDelta(isCapture);
+    cutBlockNumber = snapshot.getFirstUnprocessedBlockNumber();
+    cutEpoch = owned.getEpoch();
+    cuts.addCut(number, Cut.of(owned, snapshot, services.worker().taskServices().groupCommit()));
+    return number;
+  }
+
+  /** Sends whatever is due. */
+  private void advance() {
+    if (sender == null || !isActive()) {
+      return;
+    }
+    if (migration != null) {
+      cuts.skipSettling(sender.getLastCutNumber());
+    }
+    try {
+      if (!sender.sendChunks(cuts.isFirstDue()) && migration != null) {
+        pollSpill();
+      }
+    } catch (IOException e) {
+      close(e.toString());
+      return;
+    }
+    confirmCuts(sender);
+    if (!isSeeded && isActive() && sender.hasSentSeed()) {
+      isSeeded = true;
+      link.send(new StandbyMessage.Seeded(stream));
+    }
+    if (handover != null && cuts.isEmpty()) {
+      link.send(handover);
+      handover = null;
+    }
+    if (migration != null) {
+      migration.onProgress();
+    }
+  }
+
+  private void confirmCuts(ChunkSender chunks) {
+    PendingCuts.Entry entry =
+        chunks.isWindowOpen() || handover != null
+            ? cuts.takeConfirmable(chunks.getLastSentCutNumber())
+            : null;
+    if (entry == null) {
+      return;
+    }
+    Cut cut = entry.cut().withSnapshot(task.removeAcknowledgedSlices(entry.cut().snapshot()));
+    long sizeBytes = estimateBytes(cut.snapshot());
+    if (sizeBytes > MAX_SNAPSHOT_BYTES) {
+      close("its queues and buffers hold " + sizeBytes + " bytes, over " + MAX_SNAPSHOT_BYTES);
+      return;
+    }
+    link.send(
+        new StandbyMessage.Confirm(
+            stream, entry.number(), cut, chunks.addSnapshotBytes(sizeBytes)));
+  }
+
+  private void pollSpill() {
+    if (!isPolling) {
+      isPolling = true;
+      services
+          .worker()
+          .loop()
+          .schedule(
+              SPILL_POLL_INTERVAL,
+              () -> {
+                isPolling = false;
+                advance();
+              });
+    }
+  }
+
+  private boolean isActive() {
+    return closeReason == null && !owned.isClosed();
+  }
+
+  private ChunkSender getSender() {
+    return Objects.requireNonNull(sender);
+  }
+}
