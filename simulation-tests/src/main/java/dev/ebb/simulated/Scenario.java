@@ -98,7 +98,8 @@ final class Scenario {
   }
 
   private static ClusterConfig drawConfig(RandomGenerator random) {
-    ClusterConfig config = ClusterConfig.draw(random);
+    ClusterConfig drawn = ClusterConfig.draw(random);
+    ClusterConfig config = random.nextInt(6) == 0 ? drawn.withoutStandbys() : drawn;
     return random.nextInt(4) == 0 ? config.withIngressChains() : config;
   }
 

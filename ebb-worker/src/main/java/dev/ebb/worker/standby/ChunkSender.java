@@ -1,6 +1,7 @@
 package dev.ebb.worker.standby;
 
 import dev.ebb.api.codec.Bytes;
+import dev.ebb.state.ChangeFeed;
 import java.io.IOException;
 
 /**

@@ -4,6 +4,7 @@ import dev.ebb.api.codec.Bytes;
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.control.Route;
 import dev.ebb.cluster.io.Network;
+import dev.ebb.state.ChangeFeed;
 import dev.ebb.worker.format.Block;
 import dev.ebb.worker.format.TaskSnapshot;
 import dev.ebb.worker.ownership.Checkpoint;

@@ -3,6 +3,7 @@ package dev.ebb.worker.standby;
 import dev.ebb.api.codec.DecodingException;
 import dev.ebb.cluster.Address;
 import dev.ebb.cluster.TaskId;
+import dev.ebb.state.StandbyStore;
 import dev.ebb.state.TaskStore;
 import dev.ebb.worker.ownership.Checkpoint;
 import dev.ebb.worker.ownership.Cut;

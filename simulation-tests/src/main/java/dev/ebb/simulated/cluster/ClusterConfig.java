@@ -12,6 +12,7 @@ import java.util.random.RandomGenerator;
  * @param zoneCount the zones, to which nodes are assigned in turn
  * @param relayThresholdScale multiplies the worker count from which handoffs are relayed
  * @param partitionCount of each input topic
+ * @param keepsStandbys whether tasks have standbys outside their migrations
  */
 public record ClusterConfig(
     int coordinatorCount,
@@ -23,7 +24,8 @@ public record ClusterConfig(
     int minWorkerCount,
     int zoneCount,
     double relayThresholdScale,
-    int partitionCount) {
+    int partitionCount,
+    boolean keepsStandbys) {
   private static final int DEFAULT_MIN_WORKER_COUNT = 3;
 
   /** Never relayed, always relayed, and switching between three and four workers. */
@@ -70,7 +72,8 @@ public record ClusterConfig(
         minWorkerCount,
         zoneCount,
         relayThresholdScale,
-        shardCount);
+        shardCount,
+        /* keepsStandbys= */ true);
   }
 
   public ClusterConfig withIngressChains() {
@@ -84,7 +87,23 @@ public record ClusterConfig(
         minWorkerCount,
         zoneCount,
         relayThresholdScale,
-        shardCount - 1);
+        shardCount - 1,
+        keepsStandbys);
+  }
+
+  public ClusterConfig withoutStandbys() {
+    return new ClusterConfig(
+        coordinatorCount,
+        areCoordinatorsWorkers,
+        workerCount,
+        shardCount,
+        isChainingEnabled,
+        cacheBytes,
+        minWorkerCount,
+        zoneCount,
+        relayThresholdScale,
+        partitionCount,
+        /* keepsStandbys= */ false);
   }
 
   /** Draws a configuration. The smaller caches make the pipelines spill, evict and merge. */

@@ -185,9 +185,10 @@ public final class SimulatedNode {
             cluster.getConsensusGroup().createMember(id, machine, loop),
             cluster::getSeed,
             new CoordinatorConfig(
-                cluster.getConfig().minWorkerCount(),
-                cluster.getConfig().workerCount(),
-                Duration.ofMillis(300))),
+                    cluster.getConfig().minWorkerCount(),
+                    cluster.getConfig().workerCount(),
+                    Duration.ofMillis(300))
+                .withStandbys(cluster.getConfig().keepsStandbys())),
         started -> coordinator = started);
   }
 

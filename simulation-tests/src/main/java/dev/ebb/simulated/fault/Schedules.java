@@ -32,6 +32,7 @@ public final class Schedules {
     RANDOM_FAULTS(8),
     FAULT_DURING_MIGRATION(8),
     FAILOVER_AFTER_HANDOVER(2),
+    FAILOVER_TO_STANDBY(8),
     CUT_OFF_WRITER(2),
     FORGOTTEN_SEAL(2),
     DELAYED_CHECKPOINT_COMMIT(2),
@@ -88,6 +89,7 @@ public final class Schedules {
       case RANDOM_FAULTS -> injectRandomFaults();
       case FAULT_DURING_MIGRATION -> interruptMigration();
       case FAILOVER_AFTER_HANDOVER -> crashBothEndsAfterHandover();
+      case FAILOVER_TO_STANDBY -> new StandbyFaults(cluster, faults).failOwner();
       case CUT_OFF_WRITER -> cutOffWriter();
       case FORGOTTEN_SEAL -> restartSealedReplica();
       case DELAYED_CHECKPOINT_COMMIT -> delayCheckpointCommit();
