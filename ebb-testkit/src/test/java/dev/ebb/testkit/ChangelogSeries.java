@@ -28,7 +28,7 @@ final class ChangelogSeries {
   static ChangelogRecorder startSeries(TaskState state, List<CombineBuffer> combineBuffers) {
     var recorder = new ChangelogRecorder(state, ChainOutput.NONE);
     recorder.finishBlock(LARGE_BLOCK, () -> combineBuffers);
-    recorder.onSnapshotTaken(
+    recorder.onCheckpointCaptured(
         new TaskSnapshot(
             0,
             0,

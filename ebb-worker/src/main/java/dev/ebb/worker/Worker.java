@@ -15,6 +15,7 @@ import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.MonitoredObjectStore;
 import dev.ebb.cluster.io.Network;
+import dev.ebb.cluster.metadata.Command;
 import dev.ebb.cluster.metadata.Member;
 import dev.ebb.deploy.PipelineVersions;
 import dev.ebb.runtime.operator.UserCode;
@@ -133,7 +134,11 @@ public final class Worker implements AutoCloseable {
     warmUp = new WarmUpController(services, table, warmUpRunner);
     standbys =
         new Standbys(
-            services, table, warmUp, Compression.createCompressor(environment.isSingleMachine()));
+            services,
+            table,
+            warmUp,
+            Compression.createCompressor(environment.isSingleMachine()),
+            this::closeAndRejoin);
     migrations = new Migrations(services, table, standbys.getFeeds());
     cutService = new CutService(services, table);
     isolation =
@@ -340,6 +345,13 @@ public final class Worker implements AutoCloseable {
       loop.schedule(delay.plus(CRASH_REPORT_TIMEOUT), this::throwIfCrashed);
     }
     close();
+  }
+
+  private void closeAndRejoin() {
+    close();
+    var _ =
+        control.submit(
+            new Command.SetStatus(control.getSelf().getIncarnation(), Member.Status.FENCED));
   }
 
   private void throwIfCrashed() {

@@ -59,9 +59,6 @@ public final class FleetCommand implements Callable<Integer> {
   @Option(names = "--no-chaining", description = "Run every stage as its own chain.")
   private boolean noChaining;
 
-  @Option(names = "--no-task-standbys", description = "Keep no standbys of tasks.")
-  private boolean noStandbys;
-
   @Option(
       names = "--provision-delay",
       paramLabel = "<duration>",
@@ -127,9 +124,6 @@ public final class FleetCommand implements Callable<Integer> {
     addOption(arguments, "--provision-delay", provisionDelay);
     if (noChaining) {
       arguments.add("--no-chaining");
-    }
-    if (noStandbys) {
-      arguments.add("--no-task-standbys");
     }
     arguments.addAll(new StageWork(profile == Profile.HEAVY ? 1 : 0).toArguments());
     return arguments;

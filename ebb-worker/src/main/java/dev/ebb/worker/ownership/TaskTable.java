@@ -77,6 +77,10 @@ public final class TaskTable implements AutoCloseable {
     return List.copyOf(all);
   }
 
+  public boolean hasTaskOfChain(int chain) {
+    return tasks.keySet().stream().anyMatch(task -> task.chain() == chain);
+  }
+
   public boolean isEmpty() {
     return tasks.isEmpty();
   }

@@ -37,11 +37,14 @@ final class HeldStandbys implements Receiver<StandbyMessage>, Standby.Holder {
   private final WorkerServices worker;
   private final TaskTable table;
   private final WarmUpController warmUp;
+  private final ChainWarmUps chainWarmUps;
   private final Map<TaskId, Standby> standbys = new LinkedHashMap<>();
   private final Map<StreamKey, Standby> standbysByStream = new HashMap<>();
   private List<Route> reportedSources = List.of();
 
-  HeldStandbys(FeedServices services, TaskTable table, WarmUpController warmUp) {
+  HeldStandbys(
+      FeedServices services, TaskTable table, WarmUpController warmUp, ChainWarmUps chainWarmUps) {
+    this.chainWarmUps = chainWarmUps;
     this.services = services;
     this.table = table;
     this.warmUp = warmUp;
@@ -107,6 +110,11 @@ final class HeldStandbys implements Receiver<StandbyMessage>, Standby.Holder {
   }
 
   @Override
+  public ChainWarmUps getWarmUps() {
+    return chainWarmUps;
+  }
+
+  @Override
   public void whenWarm(boolean endsWarmUp, Runnable action) {
     if (endsWarmUp) {
       warmUp.endWarmUp();
@@ -120,8 +128,7 @@ final class HeldStandbys implements Receiver<StandbyMessage>, Standby.Holder {
       onRejected.run();
       return;
     }
-    int chain = command.task().chain();
-    if (table.listTasks().stream().noneMatch(task -> task.getId().chain() == chain)) {
+    if (!table.hasTaskOfChain(command.task().chain())) {
       services.pacer().suspendSeeds(FIRST_TASK_DURATION);
     }
     table.claimNextEpoch(

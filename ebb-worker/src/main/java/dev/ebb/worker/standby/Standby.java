@@ -30,6 +30,8 @@ final class Standby implements StandbyState.Listener {
   interface Holder {
     boolean isSaturated();
 
+    ChainWarmUps getWarmUps();
+
     /** Runs {@code action} once a new JVM has warmed up, or at once if {@code endsWarmUp}. */
     void whenWarm(boolean endsWarmUp, Runnable action);
 
@@ -118,7 +120,18 @@ final class Standby implements StandbyState.Listener {
         state.confirmCut(confirm.number(), confirm.cut());
         adoptEpoch(confirm.cut().epoch());
         acknowledgePosition(confirm.position(), /* isPaced= */ false);
+        if (isReady() && holder.getWarmUps().tryRequestSample(source.task().chain())) {
+          connection.send(new StandbyMessage.SampleRequest(stream));
+        }
       }
+      case StandbyMessage.SampleResponse response ->
+          holder
+              .getWarmUps()
+              .runSample(
+                  source.task(),
+                  state.getStore().getStore(),
+                  response.sample(),
+                  () -> !isClosed && state.findAppliedCut() != null);
       case StandbyMessage.Seeded _ -> {
         isSeeded = true;
         workingSetDeadlineNanos = worker.loop().getNanoTime() + MAX_WORKING_SET_WAIT_NANOS;

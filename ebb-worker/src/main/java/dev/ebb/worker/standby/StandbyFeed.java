@@ -15,6 +15,7 @@ import dev.ebb.worker.task.Task;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -227,6 +228,9 @@ public final class StandbyFeed implements OwnedTask.CheckpointObserver {
       }
       case StandbyMessage.Ready _ when migration != null && isSeeded -> migration.onReady();
       case StandbyMessage.Resumed _ when migration != null -> migration.onResumed();
+      case StandbyMessage.SampleRequest _ when isActive() ->
+          Optional.ofNullable(ChainWarmUps.findSample(task))
+              .ifPresent(sample -> link.send(new StandbyMessage.SampleResponse(stream, sample)));
       case StandbyMessage.Close close -> close(close.reason());
       default -> {}
     }

@@ -9,6 +9,7 @@ import dev.ebb.cluster.io.Protocol;
 import dev.ebb.worker.ownership.Checkpoint;
 import dev.ebb.worker.ownership.Cut;
 import dev.ebb.worker.task.TransientState;
+import dev.ebb.worker.task.WarmUp;
 
 /**
  * The messages from an owner to the worker with some of its standbys, and the answers. One
@@ -61,6 +62,11 @@ sealed interface StandbyMessage {
   /** Asks the holder to claim the frozen task, whose entries are all below {@code logEndIndex}. */
   record Handover(long stream, int epoch, long logEndIndex, TransientState transientState)
       implements StandbyMessage {}
+
+  /** Asks the owner for a recent block, which it may not have. */
+  record SampleRequest(long stream) implements StandbyMessage {}
+
+  record SampleResponse(long stream, WarmUp.Sample sample) implements StandbyMessage {}
 
   /** Says that the holder has consumed the stream up to {@code position}. */
   record Ack(long stream, long position) implements StandbyMessage {}

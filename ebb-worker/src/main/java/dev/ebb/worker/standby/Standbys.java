@@ -20,12 +20,17 @@ public final class Standbys implements AutoCloseable {
   private final Cancellable listener;
   private int saturatedReportCount;
 
-  /** Starts to listen, and offers the standbys to the recoveries of {@code table}. */
+  /**
+   * Starts to listen, and offers the standbys to the recoveries of {@code table}.
+   *
+   * @param onCorrupted must stop the worker at once
+   */
   public Standbys(
       WorkerServices worker,
       TaskTable table,
       WarmUpController warmUp,
-      UnaryOperator<Bytes> compressor) {
+      UnaryOperator<Bytes> compressor,
+      Runnable onCorrupted) {
     EventLoop loop = worker.loop();
     var services =
         new FeedServices(
@@ -35,7 +40,12 @@ public final class Standbys implements AutoCloseable {
             compressor,
             this::isSaturated);
     feeds = new StandbyFeeds(services, table);
-    held = new HeldStandbys(services, table, warmUp);
+    held =
+        new HeldStandbys(
+            services,
+            table,
+            warmUp,
+            new ChainWarmUps(worker.taskServices(), table, warmUp, onCorrupted));
     table.setStandbys(held::promoteStandby);
     listener = worker.network().listen(StandbyMessage.PROTOCOL, loop, held);
   }

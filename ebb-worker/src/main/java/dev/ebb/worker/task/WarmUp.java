@@ -18,8 +18,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 
 /**
- * Runs the tasks' latest inputs through the pipeline's next version without any effect, so that the
- * JVM compiles it before it gets the load.
+ * Runs tasks' latest inputs without any effect, so that the JVM compiles the pipeline's next
+ * version, or the chain of a standby, before it gets the load.
  */
 public final class WarmUp {
   /** Enough for the optimizing compiler to compile every method of the chain. */
@@ -75,7 +75,30 @@ public final class WarmUp {
             () -> isCancelled.getAsBoolean() || !task.isRunning() || !task.getStore().isWritable());
       }
     }
-    return warmUp.jobs.isEmpty() ? CompletableFuture.completedFuture(null) : warmUp.completion;
+    return warmUp.getCompletion();
+  }
+
+  /**
+   * Runs {@code sample} on the {@code store} of a standby, in each core's instance of its version.
+   */
+  public static CompletableFuture<Void> runStandby(
+      TaskServices services,
+      TaskId task,
+      TaskStore store,
+      Sample sample,
+      BooleanSupplier isCancelled) {
+    var warmUp = new WarmUp(services);
+    for (int coreIndex = 0; coreIndex < services.versions().getCoreCount(); coreIndex++) {
+      Topology topology = services.versions().findTopology(sample.version, coreIndex);
+      if (topology != null) {
+        warmUp.addJob(task, coreIndex, topology, store, sample, isCancelled);
+      }
+    }
+    return warmUp.getCompletion();
+  }
+
+  private CompletableFuture<Void> getCompletion() {
+    return jobs.isEmpty() ? CompletableFuture.completedFuture(null) : completion;
   }
 
   private void addJob(
