@@ -66,8 +66,10 @@ final class Rollout implements AutoCloseable {
     if (versions.advanceTo(control.getDeployment())) {
       LOG.info("Upgrading to version {} of the pipeline", versions.getLayout().version());
       table.listTasks().forEach(Task::adoptLayout);
-      onVersionChanged.run();
     }
+    // After a recovery of the metadata, the versions can be ahead of the first deployment
+    // announced.
+    onVersionChanged.run();
     if (!Objects.equals(candidate, control.getCandidate())) {
       candidate = control.getCandidate();
       if (candidate == null) {
