@@ -13,6 +13,7 @@ import dev.ebb.cluster.metadata.Ownership;
 import dev.ebb.simulated.client.SimulatedClient;
 import dev.ebb.simulated.cluster.ClusterConfig;
 import dev.ebb.simulated.cluster.SimulatedCluster;
+import dev.ebb.simulated.cluster.SimulatedNode;
 import dev.ebb.simulated.workload.Event;
 import dev.ebb.simulated.workload.Workload;
 import dev.ebb.simulation.Machine;
@@ -113,8 +114,12 @@ class ObjectStoreFaultTest {
       restoreManifests(originals);
     }
 
-    var owner = cluster.readMetadata().getOwnerships().listLiveRoutes().getFirst().owner();
-    cluster.getNode(owner.node()).stop(Machine::crash);
+    // Neither a standby nor a local file may replace the objects.
+    for (SimulatedNode worker : cluster.listNodes(SimulatedNode::isWorker)) {
+      worker.stop(Machine::crash);
+      worker.getStateDisk().wipe();
+      worker.start();
+    }
     waitForReason(expectedReason);
 
     for (var original : originals.entrySet()) {

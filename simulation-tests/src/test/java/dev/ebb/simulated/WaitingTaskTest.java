@@ -30,8 +30,9 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** A task that waits for an operator prevents neither the truncation of a log nor a drain. */
 class WaitingTaskTest {
+  /** A standby would skip the replay that stops or delays the task. */
   private static final ClusterConfig CONFIG =
-      new ClusterConfig(1, false, 4, 8, true, 1 << 20, 4, 1, 1);
+      new ClusterConfig(1, false, 4, 8, true, 1 << 20, 4, 1, 1).withoutStandbys();
 
   enum Fault {
     /** The task is not loaded. */

@@ -359,7 +359,8 @@ class WatermarkStallTest {
     counts.sinkTo("results", result -> NumberClient.toMessage(result.key()));
     counts.getSideOutput(LATE).sinkTo("late", NumberClient::toMessage);
     simulation = new Simulation(seed);
-    cluster = new SimulatedCluster(simulation, config, pipeline);
+    // An outage of the object store must prevent failovers.
+    cluster = new SimulatedCluster(simulation, config.withoutStandbys(), pipeline);
     simulation.runFor(Duration.ofMillis(LAG_MS));
     consumer = new NumberClient(cluster);
     consumer.stopProducing();
