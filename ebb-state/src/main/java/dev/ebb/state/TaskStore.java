@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * One task's state: a map from byte strings to byte strings, used only from the engine's loop.
  *
  * <p>The writes since the last {@link #commit} form a transaction. It must end before the caller
- * returns to the loop, checkpoints, exports or imports.
+ * returns to the loop, checkpoints or cuts.
  */
 public interface TaskStore extends AutoCloseable {
   /** The longest key. A longer one causes an {@link IllegalArgumentException}. */
@@ -101,12 +101,11 @@ public interface TaskStore extends AutoCloseable {
 
   /**
    * Captures the state at this call. Completes once its large runs are in the object store, and the
-   * rest has been appended to {@code bundle}. No other checkpoint or export may start until that is
-   * uploaded.
+   * rest has been appended to {@code bundle}. No other checkpoint may start until that is uploaded.
    *
-   * <p>Every run that the store uploads is listed by this or {@link #startExport}. It is uploaded
-   * during that call, or earlier if it is large or the disk is low. An object that one result lists
-   * and the next omits is in no later result.
+   * <p>Every run that the store uploads is listed by this call. It is uploaded during it, or
+   * earlier if it is large or the disk is low. An object that one result lists and the next omits
+   * is in no later result.
    */
   CompletableFuture<StoredState> checkpoint(Bundle bundle);
 
@@ -144,28 +143,8 @@ public interface TaskStore extends AutoCloseable {
    */
   void adoptWorkingSet(List<ObjectRange> parts);
 
-  /**
-   * Reads the entries of {@link StateExport#omitWorkingSet} from the object store, before the first
-   * chunk. {@code onDone} runs unless the store has closed.
-   */
-  void importWorkingSet(Bytes directory, TransferPacer pacer, Runnable onDone);
-
   /** Returns whether a checkpoint would differ from the last one, or none has been taken. */
   boolean hasChanges();
-
-  /**
-   * Stops merges, uploads the runs that are only local, and starts an export. The task may keep
-   * running. An uploaded run that no later checkpoint lists is the caller's to delete.
-   */
-  CompletableFuture<StateExport> startExport();
-
-  /**
-   * Applies the next chunk of an export whose runs this store opened, before {@link #activate}.
-   *
-   * @throws dev.ebb.api.codec.DecodingException if it is malformed, after which the caller must
-   *     close the store
-   */
-  void importChunk(Bytes chunk);
 
   /** Starts to fetch what a recovery will read. It writes no object, so any node may call it. */
   default void preloadState() {}

@@ -19,13 +19,13 @@ public final class ChangedEntries {
 
   /** Returns their size in the cache, which exceeds that of their encoding. */
   public long getByteCount() {
-    return dirty.getUnexportedBytes();
+    return dirty.getChangedBytes();
   }
 
   /** Encodes them into pieces of about 32 KiB, and sets the mark. */
   public List<Encoder> takeEntries() {
     var pieces = new ArrayList<Encoder>();
-    int index = dirty.getExportedCount();
+    int index = dirty.getUnchangedCount();
     while (index < dirty.getEntryCount()) {
       var piece = new Encoder((int) Math.min(getByteCount(), PIECE_BYTES + PIECE_BYTES / 8));
       while (index < dirty.getEntryCount() && piece.getSize() < PIECE_BYTES) {
@@ -38,16 +38,16 @@ public final class ChangedEntries {
   }
 
   public void setMark() {
-    dirty.markAllExported();
+    dirty.setMark();
   }
 
   /** Counts all dirty entries as changed. */
   public void clearMark() {
-    dirty.resetExport();
+    dirty.clearMark();
   }
 
   /** Makes the other dirty entries clean, because the task's runs now hold their values. */
   public void cleanUnchangedEntries() {
-    dirty.removeExported();
+    dirty.removeUnchanged();
   }
 }

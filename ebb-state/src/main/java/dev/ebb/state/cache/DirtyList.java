@@ -5,9 +5,8 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 /**
  * The dirty entries of a task. Each entry's state is its index here.
  *
- * <p>An export divides the list into three ranges: exported entries, entries modified after the
- * current pass exported them, and entries that the pass has yet to reach. Hot entries therefore
- * cannot starve the others, and the final delta needs no scan.
+ * <p>The entries that are unchanged since the last mark come first, so finding the others needs no
+ * scan. See {@link ChangedEntries}.
  */
 final class DirtyList {
   private static final int RETAINED_CAPACITY = 1 << 14;
@@ -16,9 +15,8 @@ final class DirtyList {
   private final LongArrayList entries = new LongArrayList();
   private final EntryLoader loader = new EntryLoader();
   private long byteCount;
-  private int exportedCount;
-  private int passIndex;
-  private long exportedBytes;
+  private int unchangedCount;
+  private long unchangedBytes;
 
   DirtyList(SharedCache shared) {
     this.shared = shared;
@@ -32,9 +30,9 @@ final class DirtyList {
       entries.add(entry);
       byteCount += CacheEntry.getSize(entry);
       shared.recordGrowth(CacheEntry.getSize(entry));
-    } else if (index < exportedCount) {
-      swapEntries(index, --exportedCount);
-      exportedBytes -= CacheEntry.getSize(entry);
+    } else if (index < unchangedCount) {
+      swapEntries(index, --unchangedCount);
+      unchangedBytes -= CacheEntry.getSize(entry);
     }
   }
 
@@ -54,53 +52,40 @@ final class DirtyList {
     entries.clear();
     entries.trim(RETAINED_CAPACITY);
     byteCount = 0;
-    resetExport();
+    clearMark();
   }
 
-  /** Marks one more entry as exported and returns it. There must be an unexported one. */
-  long takeUnexported() {
-    if (passIndex == entries.size()) {
-      passIndex = exportedCount;
-    }
-    long entry = entries.getLong(passIndex);
-    swapEntries(passIndex++, exportedCount++);
-    exportedBytes += CacheEntry.getSize(entry);
-    return entry;
+  void setMark() {
+    unchangedCount = entries.size();
+    unchangedBytes = byteCount;
   }
 
-  void markAllExported() {
-    exportedCount = entries.size();
-    passIndex = exportedCount;
-    exportedBytes = byteCount;
-  }
-
-  /** Makes the exported entries clean. */
-  void removeExported() {
+  /** Makes the unchanged entries clean. */
+  void removeUnchanged() {
     for (int index = 0; index < entries.size(); index++) {
-      if (index < exportedCount) {
+      if (index < unchangedCount) {
         CacheEntry.setState(entries.getLong(index), ~0);
       } else {
-        setEntry(index - exportedCount, entries.getLong(index));
+        setEntry(index - unchangedCount, entries.getLong(index));
       }
     }
-    entries.size(entries.size() - exportedCount);
+    entries.size(entries.size() - unchangedCount);
     entries.trim(RETAINED_CAPACITY);
-    byteCount -= exportedBytes;
-    resetExport();
+    byteCount -= unchangedBytes;
+    clearMark();
   }
 
-  int getExportedCount() {
-    return exportedCount;
+  int getUnchangedCount() {
+    return unchangedCount;
   }
 
-  void resetExport() {
-    exportedCount = 0;
-    passIndex = 0;
-    exportedBytes = 0;
+  void clearMark() {
+    unchangedCount = 0;
+    unchangedBytes = 0;
   }
 
-  long getUnexportedBytes() {
-    return byteCount - exportedBytes;
+  long getChangedBytes() {
+    return byteCount - unchangedBytes;
   }
 
   long getByteCount() {

@@ -48,7 +48,7 @@ public final class HotEntries {
       Page page = unscannedPages.removeLast();
       for (long entry = page.address; entry < page.end; entry += CacheEntry.getSize(entry)) {
         if (CacheEntry.getAccessCount(entry) > 0
-            && CacheEntry.getIdleTime(entry, shared.getTime()) < CacheExport.HOT_TIME_UNITS
+            && CacheEntry.getIdleTime(entry, shared.getTime()) < HotEntryExport.HOT_TIME_UNITS
             && isFlushedBy(entry, flushCountAtPreviousScan)) {
           CacheEntry.copyKey(entry, key);
           consumer.accept(key.asBytes());

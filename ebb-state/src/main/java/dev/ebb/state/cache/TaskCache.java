@@ -1,7 +1,6 @@
 package dev.ebb.state.cache;
 
 import dev.ebb.api.codec.Bytes;
-import dev.ebb.api.codec.DecodingException;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.state.KeyBatch;
 import dev.ebb.state.TaskStore;
@@ -25,7 +24,7 @@ public final class TaskCache {
   private final Prefetcher prefetcher = new Prefetcher();
   private final EntryLinks links = new EntryLinks(prefetcher);
   private Encoder reportedWrite = new Encoder();
-  private @Nullable CacheExport export;
+  private @Nullable HotEntryExport export;
   private @Nullable Consumer<Bytes> writeObserver;
   private int startedFlushCount;
   private int finishedFlushCount;
@@ -73,7 +72,7 @@ public final class TaskCache {
   /** A running export's scan may already have skipped {@code entry} as cold. */
   private void markHot(Encoder key, long entry) {
     if (!CacheEntry.isDirty(entry)
-        && CacheEntry.getIdleTime(entry, shared.getTime()) >= CacheExport.HOT_TIME_UNITS) {
+        && CacheEntry.getIdleTime(entry, shared.getTime()) >= HotEntryExport.HOT_TIME_UNITS) {
       CacheEntry.setAccessTime(entry, shared.getTime());
       addToExport(key, entry);
     }
@@ -124,7 +123,7 @@ public final class TaskCache {
     scratch.writeRaw(stored.getArray(), stored.getKeyOffset(), stored.getKeyLength());
     if (!contains(scratch)) {
       int length = stored.getValueLength();
-      long entry = createEntry(scratch, length, shared.getTime() - CacheExport.HOT_TIME_UNITS);
+      long entry = createEntry(scratch, length, shared.getTime() - HotEntryExport.HOT_TIME_UNITS);
       CacheEntry.setValue(entry, stored.getArray(), stored.getValueOffset(), length);
       index.insert(scratch, entry);
     }
@@ -212,8 +211,8 @@ public final class TaskCache {
   }
 
   /** Starts an export. */
-  public CacheExport startExport() {
-    export = new CacheExport(shared, pages.listPages(), index, dirty);
+  public HotEntryExport startExport() {
+    export = new HotEntryExport(shared, pages.listPages(), index);
     return export;
   }
 
@@ -227,29 +226,6 @@ public final class TaskCache {
 
   public HotEntries createHotEntries() {
     return new HotEntries(shared, pages, index, () -> finishedFlushCount);
-  }
-
-  /** Applies a non-empty chunk from {@link CacheExport#readChunk}. */
-  public void importChunk(Bytes chunk) {
-    var key = new Encoder();
-    var cursor = new EntryCursor();
-    boolean isDirty = CacheExport.openChunk(chunk, cursor);
-    while (cursor.advance()) {
-      if (cursor.getKeyLength() > CacheEntry.MAX_KEY_BYTES) {
-        throw new DecodingException(
-            "a state chunk has a key of " + cursor.getKeyLength() + " bytes");
-      }
-      byte[] array = cursor.getArray();
-      key.clear();
-      key.writeRaw(array, cursor.getKeyOffset(), cursor.getKeyLength());
-      if (isDirty) {
-        write(key, array, cursor.getValueOffset(), cursor.getValueLength());
-        commit();
-      } else if (index.find(key) == CacheEntry.NONE) {
-        insertClean(key, array, cursor.getValueOffset(), cursor.getValueLength());
-      }
-      CacheEntry.recordAccess(index.find(key), shared.getTime());
-    }
   }
 
   /** Writes another store's entry within the transaction. {@code key} is a temporary buffer. */
@@ -394,7 +370,7 @@ public final class TaskCache {
 
   private long insertDirty(Encoder key, int valueLength) {
     // A blind write is not a use, so an export skips the clean entries of a bulk load.
-    long entry = createEntry(key, valueLength, shared.getTime() - CacheExport.HOT_TIME_UNITS);
+    long entry = createEntry(key, valueLength, shared.getTime() - HotEntryExport.HOT_TIME_UNITS);
     index.insert(key, entry);
     undoLog.recordInsert(entry);
     dirty.markModified(entry);

@@ -1,7 +1,6 @@
 package dev.ebb.state.engine;
 
 import dev.ebb.api.codec.Bytes;
-import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.cluster.io.ObjectRange;
 import dev.ebb.state.BulkRead;
@@ -11,10 +10,8 @@ import dev.ebb.state.KeyBatch;
 import dev.ebb.state.PrefixScan;
 import dev.ebb.state.RunFile;
 import dev.ebb.state.StandbyStore;
-import dev.ebb.state.StateExport;
 import dev.ebb.state.StoredState;
 import dev.ebb.state.TaskStore;
-import dev.ebb.state.TransferPacer;
 import dev.ebb.state.UploadBacklog;
 import dev.ebb.state.cache.CacheEntry;
 import dev.ebb.state.cache.TaskCache;
@@ -32,8 +29,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A task's cache over its runs. */
 final class CachedTaskStore implements TaskStore, Flusher.Listener {
-  /** Each round uploads what the task has spilled during the previous one. */
-  private static final int MAX_EXPORT_UPLOAD_ROUNDS = 3;
 
   /** While a peer serves a task's blocks, its new worker has more urgent uses for its core. */
   private static final Duration DOWNLOAD_DELAY = Duration.ofSeconds(20);
@@ -43,7 +38,6 @@ final class CachedTaskStore implements TaskStore, Flusher.Listener {
     INACTIVE,
     ACTIVE,
     CHECKPOINTING,
-    PREPARING_EXPORT,
     CLOSED
   }
 
@@ -67,12 +61,10 @@ final class CachedTaskStore implements TaskStore, Flusher.Listener {
   private final List<Runnable> blockedWriters = new ArrayList<>();
   private Phase phase = Phase.INACTIVE;
   private @Nullable List<RunFile> checkpointFiles;
-  private @Nullable StoreExport export;
   private @Nullable StoreFeed feed;
   private @Nullable CachedStandby standby;
   private boolean isPreloading;
   private boolean isLoadingWorkingSet;
-  private boolean hasImportedWorkingSet;
 
   CachedTaskStore(
       StateServices services, MemoryManager memory, Downloader downloader, StoreLayers layers) {
@@ -189,10 +181,7 @@ final class CachedTaskStore implements TaskStore, Flusher.Listener {
 
   @Override
   public boolean isWritable() {
-    return !isLoadingWorkingSet
-        && memory.isWritable(this)
-        && (export == null || !export.isOverLimit())
-        && (feed == null || !feed.isOverLimit());
+    return !isLoadingWorkingSet && memory.isWritable(this) && (feed == null || !feed.isOverLimit());
   }
 
   @Override
@@ -230,8 +219,7 @@ final class CachedTaskStore implements TaskStore, Flusher.Listener {
           runs.forEach(run -> run.awaitsListing = false);
           var state =
               new StoredState(
-                  uploader.bundleSmallRuns(runs, bundle, export == null),
-                  workingSet.bundleParts(bundle));
+                  uploader.bundleSmallRuns(runs, bundle), workingSet.bundleParts(bundle));
           layers.history().addCapture(state, flushNumber);
           bundle.whenUploaded(() -> finishCheckpoint(state, flushedBytes));
           uploader.upload(runs, () -> result.complete(state));
@@ -252,8 +240,8 @@ final class CachedTaskStore implements TaskStore, Flusher.Listener {
       return Optional.empty();
     }
     StoreFeed opened = resumeChangeFeed();
-    copies.exportDirectory();
-    opened.addSeed(opened.getBase().workingSet().isEmpty() ? _ -> false : copies::isExported);
+    copies.markStoredCopies();
+    opened.addSeed(opened.getBase().workingSet().isEmpty() ? _ -> false : copies::isMarkedAsStored);
     return Optional.of(opened);
   }
 
@@ -306,35 +294,6 @@ final class CachedTaskStore implements TaskStore, Flusher.Listener {
   }
 
   @Override
-  public CompletableFuture<StateExport> startExport() {
-    if (export != null) {
-      throw new IllegalStateException("store of " + runSet + " is being exported");
-    }
-    changePhase(Phase.ACTIVE, Phase.PREPARING_EXPORT);
-    merger.disable();
-    var result = new CompletableFuture<StateExport>();
-    prepareExport(result, 1);
-    return result;
-  }
-
-  @Override
-  public void importWorkingSet(Bytes directory, TransferPacer pacer, Runnable onDone) {
-    requirePhase(Phase.INACTIVE);
-    hasImportedWorkingSet = true;
-    workingSetLoader.importEntries(
-        WorkingSetFormat.LISTINGS.decode(new Decoder(directory)), pacer, () -> runLater(onDone));
-  }
-
-  @Override
-  public void importChunk(Bytes chunk) {
-    requirePhase(Phase.INACTIVE);
-    if (chunk.length() > 0) {
-      cache.importChunk(chunk);
-      memory.enforceBudget();
-    }
-  }
-
-  @Override
   public void preloadState() {
     if (isPreloading || phase == Phase.STANDBY) {
       return;
@@ -345,7 +304,7 @@ final class CachedTaskStore implements TaskStore, Flusher.Listener {
         .background()
         .schedule(
             runSet.peer == null ? Duration.ZERO : DOWNLOAD_DELAY, () -> runLater(startDownloads));
-    if (!hasImportedWorkingSet && !workingSet.listRanges().isEmpty()) {
+    if (!workingSet.listRanges().isEmpty()) {
       loadWorkingSet(workingSet.listRanges().getFirst());
     }
   }
@@ -355,7 +314,8 @@ final class CachedTaskStore implements TaskStore, Flusher.Listener {
     changePhase(Phase.INACTIVE, Phase.ACTIVE);
     uploads.activate(flusher.getTotalBytes() - layers.history().sumFlushedBytes());
     preloadState();
-    resumeBackgroundWork();
+    merger.enable();
+    runLater(memory::enforceBudget);
   }
 
   @Override
@@ -553,58 +513,6 @@ final class CachedTaskStore implements TaskStore, Flusher.Listener {
           isLoadingWorkingSet = false;
           wakeWriters();
         });
-  }
-
-  private void prepareExport(CompletableFuture<StateExport> result, int round) {
-    long flushedBytes = flusher.getTotalBytes();
-    uploads.startUpload();
-    flusher.whenFlushed(
-        () -> {
-          List<Run> baseRuns = runSet.getRuns();
-          uploader.upload(
-              baseRuns,
-              () -> {
-                uploads.finishUpload(flushedBytes);
-                if (round < MAX_EXPORT_UPLOAD_ROUNDS && !baseRuns.equals(runSet.getRuns())) {
-                  prepareExport(result, round + 1);
-                } else {
-                  openExport(Run.listFiles(baseRuns), result);
-                }
-              });
-        });
-  }
-
-  private void openExport(List<RunFile> baseRuns, CompletableFuture<StateExport> result) {
-    phase = Phase.ACTIVE;
-    flusher.setExporting(true);
-    export =
-        new StoreExport(
-            baseRuns,
-            workingSet.pinRanges(),
-            copies,
-            services,
-            runSet,
-            flusher,
-            cache.startExport(),
-            this::wakeWriters,
-            this::endExport);
-    if (!result.complete(export)) {
-      export.close();
-    }
-  }
-
-  private void endExport() {
-    export = null;
-    workingSet.unpinRanges();
-    if (phase != Phase.CLOSED) {
-      flusher.setExporting(false);
-      resumeBackgroundWork();
-    }
-  }
-
-  private void resumeBackgroundWork() {
-    merger.enable();
-    runLater(memory::enforceBudget);
   }
 
   private void stopWork() {

@@ -44,7 +44,6 @@ final class Flusher implements RunBuilder.Listener {
   private long pendingBytes;
   private long totalBytes;
   private int failureCount;
-  private boolean isExporting;
   private boolean isClosed;
 
   Flusher(StateServices services, TaskCache cache, RunSet runSet, FlushHistory history) {
@@ -85,14 +84,6 @@ final class Flusher implements RunBuilder.Listener {
     }
   }
 
-  /**
-   * An export waits for each flush, and its target may hold values that are in no run. Flushes are
-   * therefore urgent during one, and keep all tombstones.
-   */
-  void setExporting(boolean newValue) {
-    isExporting = newValue;
-  }
-
   void updateExpiry(UnaryOperator<Expiry> update) {
     expiry = update.apply(expiry);
   }
@@ -126,7 +117,7 @@ final class Flusher implements RunBuilder.Listener {
 
   @Override
   public boolean isUrgent() {
-    return isExporting || getListener().isFlushUrgent();
+    return getListener().isFlushUrgent();
   }
 
   @Override
@@ -180,7 +171,7 @@ final class Flusher implements RunBuilder.Listener {
     Snapshot snapshot = flushes.element().snapshot();
     List<Run> olderRuns = runSet.getRuns();
     LongPredicate needsTombstone =
-        isExporting || flushes.element().output().keepsTombstones
+        flushes.element().output().keepsTombstones
             ? _ -> true
             : hash -> Run.mayContain(olderRuns, hash);
     var builder =

@@ -4,8 +4,8 @@ import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.state.ChangeFeed;
 import dev.ebb.state.StoredState;
-import dev.ebb.state.cache.CacheExport;
 import dev.ebb.state.cache.ChangedEntries;
+import dev.ebb.state.cache.HotEntryExport;
 import dev.ebb.state.standby.ChunkKind;
 import dev.ebb.state.standby.HeapBudget;
 import java.io.IOException;
@@ -25,7 +25,7 @@ final class StoreFeed implements ChangeFeed {
   private final HeapBudget.Account budget;
   private final Runnable onProgress;
   private final ArrayDeque<FeedSegment> segments = new ArrayDeque<>();
-  private @Nullable CacheExport hotEntries;
+  private @Nullable HotEntryExport hotEntries;
   private long lastCut;
   private long lastReadCut;
   private long maxBacklogBytes = Long.MAX_VALUE;

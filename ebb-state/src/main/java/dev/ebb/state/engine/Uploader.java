@@ -27,18 +27,13 @@ final class Uploader {
     this.backlog = backlog;
   }
 
-  /**
-   * Appends the small runs that need an upload to {@code bundle}, and returns all locations.
-   *
-   * @param mayRelocate false during an export, whose target has the present locations
-   */
-  List<RunFile> bundleSmallRuns(List<Run> runs, Bundle bundle, boolean mayRelocate) {
+  /** Appends the small runs that need an upload to {@code bundle}, and returns all locations. */
+  List<RunFile> bundleSmallRuns(List<Run> runs, Bundle bundle) {
     var files = new ArrayList<RunFile>();
     for (Run run : runs) {
       RunFile file = run.file;
       boolean isSmall = file.sizeBytes() < services.getLargeRunBytes();
-      if ((mayRelocate && run.isRelocatable())
-          || (isSmall && isUploadMissing(run) && !run.awaitsListing)) {
+      if (run.isRelocatable() || (isSmall && isUploadMissing(run) && !run.awaitsListing)) {
         ObjectRange location =
             bundle.appendSection(
                 (int) file.sizeBytes(), new BundledRun(run, services.objectStore()));

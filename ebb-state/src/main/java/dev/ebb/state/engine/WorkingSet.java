@@ -64,7 +64,7 @@ final class WorkingSet {
     final int heapBytes;
     final Part part;
     boolean isHot = true;
-    boolean isExported;
+    boolean isMarkedAsStored;
 
     Copy(EntryCursor entry, long signature, Part part) {
       keyHash = entry.computeHash();
@@ -193,7 +193,7 @@ final class WorkingSet {
   /**
    * Appends the new parts and a directory to {@code bundle}. Returns the directory, then all parts.
    */
-  List<ObjectRange> bundleParts(Bundle bundle, boolean needsDirectory) {
+  List<ObjectRange> bundleParts(Bundle bundle) {
     for (Copy copy : copiesByKey.values()) {
       Part part = copy.part;
       if (part.range == null) {
@@ -209,21 +209,20 @@ final class WorkingSet {
     inheritedParts.clear();
     inheritedParts.trim();
     var ranges = new ArrayList<>(directory.stream().map(PartListing::range).toList());
-    if (needsDirectory || !ranges.isEmpty()) {
+    if (!ranges.isEmpty()) {
       ranges.addFirst(bundle.appendBytes(WorkingSetFormat.DIRECTORY.encode(directory)));
     }
     return ranges;
   }
 
-  /** Returns a directory of the stored copies, which {@link #isExported} accepts from now on. */
-  Bytes exportDirectory() {
-    copiesByKey.values().forEach(copy -> copy.isExported = copy.part.range != null);
-    return Bytes.wrap(WorkingSetFormat.LISTINGS.toByteArray(listStoredParts()));
+  /** Has {@link #isMarkedAsStored} accept the copies that are in a bundle now. */
+  void markStoredCopies() {
+    copiesByKey.values().forEach(copy -> copy.isMarkedAsStored = copy.part.range != null);
   }
 
-  boolean isExported(Bytes key) {
+  boolean isMarkedAsStored(Bytes key) {
     Copy copy = copiesByKey.get(key);
-    return copy != null && copy.isExported;
+    return copy != null && copy.isMarkedAsStored;
   }
 
   /** Returns the copies' share of the heap to the worker. */

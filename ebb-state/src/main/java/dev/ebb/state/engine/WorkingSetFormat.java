@@ -19,7 +19,7 @@ final class WorkingSetFormat {
 
   private static final int VERSION = 2;
 
-  static final Codec<List<PartListing>> LISTINGS =
+  private static final Codec<List<PartListing>> LISTINGS =
       Codecs.ofList(Codecs.ofRecord(PartListing.class));
   static final ObjectFormat<Bytes> PART =
       new ObjectFormat<>("a working set's part", VERSION, Codecs.BYTES);

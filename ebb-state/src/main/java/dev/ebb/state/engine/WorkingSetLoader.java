@@ -3,13 +3,8 @@ package dev.ebb.state.engine;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.cluster.io.ObjectRange;
-import dev.ebb.state.TransferPacer;
 import dev.ebb.state.cache.TaskCache;
-import dev.ebb.state.engine.WorkingSetFormat.PartListing;
 import dev.ebb.state.format.EntryCursor;
-import java.util.Iterator;
-import java.util.List;
-import java.util.function.Consumer;
 
 /** Reads the {@link WorkingSet} of a task's previous owner. It skips what it cannot read. */
 final class WorkingSetLoader {
@@ -48,30 +43,9 @@ final class WorkingSetLoader {
         });
   }
 
-  /** Caches the entries of a running task's {@code directory}, until a part is unreadable. */
-  void importEntries(List<PartListing> directory, TransferPacer pacer, Runnable onDone) {
-    workingSet.inheritParts(directory);
-    importParts(directory.iterator(), pacer, onDone);
-  }
-
   /** Call it when the store has flushed or closed, after which a stored copy may be stale. */
   void stopCaching() {
     areRunsUnchanged = false;
-  }
-
-  private void importParts(Iterator<PartListing> parts, TransferPacer pacer, Runnable onDone) {
-    if (!areRunsUnchanged || !parts.hasNext()) {
-      onDone.run();
-      return;
-    }
-    ObjectRange range = parts.next().range();
-    reader.setIdleListener(onDone);
-    Consumer<Bytes> onRead =
-        entries -> {
-          cacheEntries(entries);
-          reader.setIdleListener(() -> importParts(parts, pacer, onDone));
-        };
-    pacer.submitStep(range.length(), () -> reader.readObject(range, WorkingSetFormat.PART, onRead));
   }
 
   private void cacheEntries(Bytes entries) {

@@ -12,7 +12,6 @@ import dev.ebb.state.storage.Bundle;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,7 +41,6 @@ final class WorkingSetWriter {
   private final WorkingSet workingSet;
   private final Encoder candidateKeys = new Encoder();
   private List<ObjectRange> ranges = List.of();
-  private List<ObjectRange> pinnedRanges = List.of();
   private long unbundledBytes;
   private long scanDueNanos;
   private @Nullable Scan scan;
@@ -107,22 +105,10 @@ final class WorkingSetWriter {
     ranges = adopted;
   }
 
-  /**
-   * Returns the latest ranges, and keeps them in all checkpoints, since a target may inherit them.
-   */
-  List<ObjectRange> pinRanges() {
-    pinnedRanges = ranges;
-    return ranges;
-  }
-
-  void unpinRanges() {
-    pinnedRanges = List.of();
-  }
-
   List<ObjectRange> bundleParts(Bundle bundle) {
     releaseUnbundledBytes();
-    ranges = workingSet.bundleParts(bundle, /* needsDirectory= */ !pinnedRanges.isEmpty());
-    return Stream.concat(ranges.stream(), pinnedRanges.stream()).distinct().toList();
+    ranges = workingSet.bundleParts(bundle);
+    return ranges;
   }
 
   void close() {

@@ -7,10 +7,8 @@ import dev.ebb.state.ChangeFeed;
 import dev.ebb.state.KeyBatch;
 import dev.ebb.state.PrefixScan;
 import dev.ebb.state.StandbyStore;
-import dev.ebb.state.StateExport;
 import dev.ebb.state.StoredState;
 import dev.ebb.state.TaskStore;
-import dev.ebb.state.TransferPacer;
 import dev.ebb.state.UploadBacklog;
 import dev.ebb.state.format.EntryCursor;
 import dev.ebb.state.format.KeyOrder;
@@ -186,23 +184,8 @@ public abstract class SynchronousTaskStore implements TaskStore {
   public void adoptWorkingSet(List<ObjectRange> parts) {}
 
   @Override
-  public void importWorkingSet(Bytes directory, TransferPacer pacer, Runnable onDone) {
-    throw createNoFilesException();
-  }
-
-  @Override
   public boolean hasChanges() {
     return true;
-  }
-
-  @Override
-  public CompletableFuture<StateExport> startExport() {
-    throw createNoFilesException();
-  }
-
-  @Override
-  public void importChunk(Bytes chunk) {
-    throw createNoFilesException();
   }
 
   @Override

@@ -8,8 +8,6 @@ import dev.ebb.simulation.Fuzzer;
 import dev.ebb.state.ChangeFeed;
 import dev.ebb.state.RunFile;
 import dev.ebb.state.StandbyStore;
-import dev.ebb.state.StateExport;
-import dev.ebb.state.TaskStore;
 import dev.ebb.state.format.RunIndex;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -68,26 +66,6 @@ final class RunFuzzTest {
         assertThat(index.getBlockBytes(block)).isGreaterThan(RunIndex.CHECKSUM_BYTES);
       }
     }
-  }
-
-  @Test
-  void mutatedChunkIsImportedOrRefused() throws IOException {
-    StateExport export = cluster.simulation.await(writer.store.startExport());
-    var chunks = new ArrayList<byte[]>();
-    while (export.getRemainingBytes() > 0) {
-      chunks.add(export.readChunk(1000).toByteArray());
-    }
-    int inputCount = Fuzzer.scaleCount(3000);
-    int refusalCount = 0;
-
-    for (int count = 0; count < inputCount; count++) {
-      try (TaskStore target = node.openInactive(TestCluster.TASK, 2, List.of(), null).store) {
-        target.importChunk(Bytes.wrap(fuzzer.mutate(chunks.get(count % chunks.size()))));
-      } catch (DecodingException _) {
-        refusalCount++;
-      }
-    }
-    assertThat(refusalCount).isBetween(1, inputCount - 1);
   }
 
   @Test

@@ -61,6 +61,23 @@ final class StandbyTest {
   }
 
   @Test
+  void seedIncludesColdEntriesThatTheTaskReadsOrPreloadsDuringTheScan() throws IOException {
+    owner.putRange(0, 1000, 2048);
+    owner.checkpoint();
+    owner.assertRange(0, 10, 2048);
+    StandbyLink link = connect();
+    link.standby.addChunk(link.feed.readChunk(1)); // The scan has passed all but the oldest pages.
+
+    owner.assertRange(100, 200, 2048);
+    owner.store.preload(encodeKey(200));
+    link.sendDelta();
+
+    StoreClient promoted = link.promote();
+    promoted.assertRange(100, 201, 2048);
+    assertThat(promoted.retryCount).isZero();
+  }
+
+  @Test
   void deltaHasEachChangedEntryOnce() throws IOException {
     owner.putRange(0, 5000, 40);
     StandbyLink link = connect();
@@ -292,6 +309,14 @@ final class StandbyTest {
     owner.checkpoint();
 
     assertThat(owner.store.openChangeFeed()).isPresent();
+  }
+
+  @Test
+  void runsCarryTheCurrentEpoch() {
+    owner.store.setEpoch(7);
+    owner.putRange(0, 1, 1);
+
+    assertThat(owner.checkpoint().getFirst().name()).matches("tasks/task-1-2/7-\\d+\\.run");
   }
 
   private StandbyLink connect() {

@@ -6,13 +6,10 @@ import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.simulation.Simulation;
 import dev.ebb.state.RunFile;
-import dev.ebb.state.StateExport;
 import dev.ebb.state.StateUnavailableException;
 import dev.ebb.state.StoredState;
 import dev.ebb.state.TaskStore;
 import dev.ebb.state.storage.Bundle;
-import java.io.IOException;
-import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -100,21 +97,6 @@ final class StoreClient {
     for (int id = start; id < end; id++) {
       assertThat(get(encodeKey(id))).as("key %d", id).isEqualTo(createValue(id, valueLength));
     }
-  }
-
-  /** Imports until nothing remains of {@code export}, and returns the size of the chunks. */
-  long importRemainder(StateExport export, int chunkBytes) throws IOException {
-    long byteCount = 0;
-    while (export.getRemainingBytes() > 0) {
-      Bytes chunk = export.readChunk(chunkBytes);
-      if (chunk.length() == 0) {
-        simulation.runFor(Duration.ofMillis(1));
-      }
-      store.importChunk(chunk);
-      awaitWritable();
-      byteCount += chunk.length();
-    }
-    return byteCount;
   }
 
   List<RunFile> checkpoint() {

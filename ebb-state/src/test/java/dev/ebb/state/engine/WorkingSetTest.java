@@ -4,19 +4,16 @@ import static dev.ebb.state.engine.StoreClient.encodeKey;
 import static dev.ebb.state.engine.TestCluster.TASK;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ebb.api.codec.Bytes;
 import dev.ebb.cluster.io.ObjectRange;
 import dev.ebb.cluster.io.ObjectStore;
 import dev.ebb.state.ChangeFeed;
 import dev.ebb.state.StandbyStore;
-import dev.ebb.state.StateExport;
 import dev.ebb.state.StoredState;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -117,63 +114,6 @@ final class WorkingSetTest {
 
     recovered.assertRange(0, 2 * HOT_KEY_COUNT, VALUE_BYTES);
     assertThat(recovered.retryCount).isZero();
-  }
-
-  @Test
-  void targetOfAMigrationReusesThePartsExceptForChangedEntries() throws IOException {
-    ObjectRange firstPart = parts.getLast();
-    StateExport export = cluster.simulation.await(owner.store.startExport());
-    StoreClient target =
-        cluster.addNode(8 << 20).openInactive(TASK, 2, export.getRuns(), firstNode);
-    owner.putRange(0, 10, VALUE_BYTES + 1);
-    target.importRemainder(export, 1 << 16);
-    target.store.adoptWorkingSet(export.getWorkingSet());
-    target.store.activate();
-    export.close();
-    owner.store.close();
-    owner = target;
-    cluster.simulation.runFor(Duration.ofSeconds(1));
-
-    StoreClient recovered = recoverOnNewNode();
-
-    assertThat(parts).hasSize(2).endsWith(firstPart);
-    recovered.assertRange(10, HOT_KEY_COUNT, VALUE_BYTES);
-    assertThat(recovered.retryCount).isZero();
-    recovered.assertRange(0, 10, VALUE_BYTES + 1);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void migrationTakesUnchangedEntriesFromTheObjectStore(boolean isPartDamaged) throws IOException {
-    owner.putRange(0, 50, VALUE_BYTES + 1);
-    parts = cluster.simulation.await(owner.startCheckpoint()).workingSet();
-    owner.putRange(50, 100, VALUE_BYTES + 1);
-    StateExport export = cluster.simulation.await(owner.store.startExport());
-    Bytes directory = export.omitWorkingSet();
-    owner.putRange(100, 150, VALUE_BYTES + 1);
-    if (isPartDamaged) {
-      damageRange(parts.getLast());
-    }
-
-    var node = cluster.addNode(8 << 20);
-    node.getDisk().setCapacityBytes(DiskReserves.DOWNLOAD_BYTES - 1);
-    StoreClient target = node.openInactive(TASK, 2, export.getRuns(), null);
-    var imported = new CompletableFuture<Boolean>();
-    target.store.importWorkingSet(
-        directory, (_, step) -> step.run(), () -> imported.complete(true));
-    cluster.simulation.await(imported);
-    int copiedBytes = 0;
-    while (export.getRemainingBytes() > 0) {
-      Bytes chunk = export.readChunk(1 << 20);
-      copiedBytes += chunk.length();
-      target.store.importChunk(chunk);
-    }
-    target.store.activate();
-
-    assertThat(copiedBytes).isLessThan((KEY_COUNT - HOT_KEY_COUNT / 2) * VALUE_BYTES);
-    target.assertRange(0, 150, VALUE_BYTES + 1);
-    target.assertRange(150, HOT_KEY_COUNT, VALUE_BYTES);
-    assertThat(target.retryCount > 0).isEqualTo(isPartDamaged);
   }
 
   @Test

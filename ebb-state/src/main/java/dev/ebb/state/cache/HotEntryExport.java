@@ -1,22 +1,16 @@
 package dev.ebb.state.cache;
 
 import dev.ebb.api.codec.Bytes;
-import dev.ebb.api.codec.Decoder;
-import dev.ebb.api.codec.DecodingException;
 import dev.ebb.api.codec.Encoder;
-import dev.ebb.state.format.EntryCursor;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.Predicate;
 
 /**
- * Encodes a task's cache while the task runs: one scan for hot clean entries, then passes over the
- * entries that it has loaded since, and over the dirty list. The caller exports the entries that a
- * flush takes off that list.
- *
- * <p>A chunk is a version byte, a byte that says whether its entries are dirty, and the entries.
+ * Encodes a running task's hot clean entries: one scan of its cache, then the entries that it has
+ * loaded since.
  */
-public final class CacheExport {
+public final class HotEntryExport {
   /** An entry is hot if it was used within this many {@link SharedCache#TIME_UNIT}s. */
   static final int HOT_TIME_UNITS = 8;
 
@@ -24,8 +18,6 @@ public final class CacheExport {
   private static final int SMALL_ENTRY_HOT_TIME_UNITS = 150;
 
   private static final int MAX_SMALL_ENTRY_BYTES = 256;
-  private static final int VERSION = 1;
-  private static final int HEADER_BYTES = 2;
   private static final long MAX_CLEAN_BYTES = 64 << 20;
   private static final int MAX_LOADED_ENTRY_COUNT = 16_384;
   private static final int MAX_SCANNED_BYTES_PER_CHUNK = 8 << 20;
@@ -35,62 +27,23 @@ public final class CacheExport {
   private final SharedCache shared;
   private final List<Page> unscannedPages;
   private final HashIndex index;
-  private final DirtyList dirty;
   private final ArrayDeque<LoadedEntry> loadedEntries = new ArrayDeque<>();
   private Predicate<Bytes> isOmitted = _ -> false;
   private long loadedBytes;
   private long unscannedBytes;
   private int scanOffset;
   private long cleanBytes;
-  private boolean isClosed;
 
-  CacheExport(SharedCache shared, List<Page> pages, HashIndex index, DirtyList dirty) {
+  HotEntryExport(SharedCache shared, List<Page> pages, HashIndex index) {
     this.index = index;
     this.shared = shared;
-    this.dirty = dirty;
-    dirty.resetExport();
     unscannedPages = pages;
     unscannedBytes = pages.stream().mapToLong(page -> page.capacity).sum();
-  }
-
-  /** Points {@code cursor} at the entries of {@code chunk}, and returns whether they are dirty. */
-  static boolean openChunk(Bytes chunk, EntryCursor cursor) {
-    var decoder = new Decoder(chunk);
-    int version = decoder.readByte();
-    if (version != VERSION) {
-      throw new DecodingException("state chunk version is " + version + ", expected " + VERSION);
-    }
-    boolean isDirty = decoder.readByte() != 0;
-    cursor.reset(chunk.array(), chunk.offset() + HEADER_BYTES, decoder.getRemaining());
-    return isDirty;
-  }
-
-  /** Returns the start of a chunk, to which the caller appends dirty entries. */
-  public static Encoder createDirtyChunk() {
-    return createChunk(true);
   }
 
   /** Has the scan for hot entries skip the keys that the target gets elsewhere. */
   public void omitCleanEntries(Predicate<Bytes> isOmitted) {
     this.isOmitted = isOmitted;
-  }
-
-  /** Returns the next chunk, or an empty one if nothing is left for now. */
-  public Bytes readChunk(int maxBytes) {
-    if (getRemainingBytes() == 0) {
-      return Bytes.EMPTY;
-    }
-    int limit = Math.max(maxBytes, HEADER_BYTES + 1);
-    boolean isDirty = unscannedPages.isEmpty() && dirty.getUnexportedBytes() >= loadedBytes;
-    Encoder chunk = createChunk(isDirty);
-    if (isDirty) {
-      while (chunk.getSize() < limit && dirty.getUnexportedBytes() > 0) {
-        CacheEntry.encode(dirty.takeUnexported(), chunk);
-      }
-    } else {
-      appendCleanEntries(chunk, limit);
-    }
-    return chunk.asBytes();
   }
 
   /** Appends the next hot or newly loaded entries, until {@code chunk} has {@code maxBytes}. */
@@ -103,38 +56,19 @@ public final class CacheExport {
   }
 
   /** Returns an upper bound, which takes the pages that have not been scanned to be hot. */
-  public long getRemainingBytes() {
-    return getRemainingCleanBytes() + dirty.getUnexportedBytes();
-  }
-
   public long getRemainingCleanBytes() {
     return Math.clamp(MAX_CLEAN_BYTES - cleanBytes, 0, unscannedBytes) + loadedBytes;
   }
 
-  public void close() {
-    isClosed = true;
-    unscannedPages.clear();
-    loadedEntries.clear();
-    dirty.resetExport();
-  }
-
   /** Includes an entry that the task has just read from a run, and so is about to use. */
   void addLoadedEntry(Encoder key, int sizeBytes) {
-    if (!isClosed
-        && loadedEntries.size() < MAX_LOADED_ENTRY_COUNT
+    if (loadedEntries.size() < MAX_LOADED_ENTRY_COUNT
         && cleanBytes + loadedBytes < MAX_CLEAN_BYTES) {
       var copy = new Encoder(key.getSize());
       copy.writeRaw(key.getArray(), 0, key.getSize());
       loadedEntries.add(new LoadedEntry(copy, sizeBytes));
       loadedBytes += sizeBytes;
     }
-  }
-
-  private static Encoder createChunk(boolean isDirty) {
-    var chunk = new Encoder();
-    chunk.writeByte(VERSION);
-    chunk.writeByte(isDirty ? 1 : 0);
-    return chunk;
   }
 
   /** Scans the newest pages first. An entry that a sweep moves meanwhile is merely not exported. */
