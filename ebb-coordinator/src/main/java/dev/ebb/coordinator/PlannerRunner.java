@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.LongStream;
 
 /**
  * Calls a {@link Planner} off the leader's loop, one call at a time, so that a plan for a large
@@ -39,6 +40,9 @@ final class PlannerRunner {
    */
   void addReport(NodeId worker, WorkerReport report) {
     report.tasks().forEach(task -> checkTask(worker, task));
+    if (listMeasurements(report).anyMatch(value -> value < 0)) {
+      throw new IllegalArgumentException("The report of " + worker + " has a negative measurement");
+    }
     arrivals.add(new Arrival(worker, loop.getNanoTime(), report));
   }
 
@@ -67,5 +71,20 @@ final class PlannerRunner {
           "The report of %s from %s does not match the chains of pipeline %s"
               .formatted(task, worker, deployment.pipelineName()));
     }
+  }
+
+  private static LongStream listMeasurements(WorkerReport report) {
+    return LongStream.concat(
+        LongStream.of(
+            report.intervalNanos(),
+            report.coreCount(),
+            report.busyNanos(),
+            report.cpuTime().loopNanos(),
+            report.cpuTime().servingNanos()),
+        report.tasks().stream()
+            .flatMapToLong(
+                task ->
+                    LongStream.of(
+                        task.executionNanos(), task.processedRecords(), task.ingressRecords())));
   }
 }

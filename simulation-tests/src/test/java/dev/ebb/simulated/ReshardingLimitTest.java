@@ -23,7 +23,8 @@ class ReshardingLimitTest extends RestoreFixture {
         .sinkTo("results", NumberClient::toMessage);
     int shardCount = 4;
     int partitionCount = 2;
-    var config = new ClusterConfig(1, false, 3, shardCount, true, 1 << 20, 3, 1, 1, partitionCount, true);
+    var config =
+        new ClusterConfig(1, false, 3, shardCount, true, 1 << 20, 3, 1, 1, partitionCount, true);
     cluster = new SimulatedCluster(new Simulation(1), config, pipeline);
     sendNumbers(0, LongStream.of(1));
     writeBackup();

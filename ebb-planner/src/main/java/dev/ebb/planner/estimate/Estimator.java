@@ -250,7 +250,7 @@ public final class Estimator {
     double measuredNanos = 0;
     double extraNanos = 0;
     for (TaskReport task : observation.report().tasks()) {
-      double nanos = Math.max(scale * observation.getCpuNanos(task), 0);
+      double nanos = scale * observation.getCpuNanos(task);
       measuredNanos += nanos;
       extraNanos += nanos * extraFractions[task.task().chain()];
     }

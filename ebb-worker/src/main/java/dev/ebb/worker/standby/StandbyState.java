@@ -57,22 +57,21 @@ final class StandbyState {
   /** Opens the store on the base. The engine would retry the runs of an earlier one forever. */
   void openStore() {
     opening.cancel(false);
-    CompletableFuture<StandbyStore> current =
-        worker.stateEngine().openStandby(task, base.checkpoint.state(), ownerAddress);
-    opening = current;
+    Capture requested = base;
+    opening = worker.stateEngine().openStandby(task, base.checkpoint.state(), ownerAddress);
     worker
         .loop()
         .whenComplete(
-            current,
+            opening,
             opened -> {
-              if (isClosed || !current.equals(opening)) {
+              if (isClosed || !requested.equals(base)) {
                 opened.close();
               } else {
                 adoptStore(opened);
               }
             },
             failure -> {
-              if (!isClosed && current.equals(opening)) {
+              if (!isClosed && requested.equals(base)) {
                 listener.onLost("cannot open its store: " + failure);
               }
             });
