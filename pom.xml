@@ -30,6 +30,7 @@
     <module>ebb-backup</module>
     <module>ebb-coordinator</module>
     <module>ebb-gateway</module>
+    <module>ebb-connectors</module>
     <module>ebb-admin</module>
     <module>ebb-cli</module>
     <module>examples/fleet</module>

@@ -31,6 +31,8 @@ public sealed interface AdminMessage {
 
   record ChangeCoordinator(NodeId node, boolean isRemoved) implements AdminMessage {}
 
+  record RenewLease(String connectorName, long commandId) implements AdminMessage {}
+
   /** What a coordinator that does not lead is waiting for. It then closes the connection. */
   record Waiting(List<String> reasons) implements AdminMessage {}
 

@@ -106,7 +106,7 @@ final class AdminRoutes {
     }
   }
 
-  private Response relay(AdminMessage message) {
+  Response relay(AdminMessage message) {
     Reply reply = leader.apply(message);
     return Response.create(reply.statusCode(), Json.CONTENT_TYPE, reply.json() + "\n");
   }

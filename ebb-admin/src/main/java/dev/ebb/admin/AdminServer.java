@@ -25,6 +25,7 @@ import java.util.function.Function;
 public final class AdminServer implements AutoCloseable {
   private final Router router;
   private final Function<AdminMessage, CompletableFuture<AdminMessage.Reply>> leader;
+  private final TopicClient topicClient;
   private final HttpServer server;
   private final URI url;
   private final Cancellable workerTracking;
@@ -38,9 +39,12 @@ public final class AdminServer implements AutoCloseable {
       AccessPolicy policy) {
     router = new Router(policy);
     leader = request -> LeaderRelay.send(loop, network, coordinators.listContacts(), request);
-    addRoutes(new AdminRoutes(leader.andThen(CompletableFuture::join)).createRoutes());
-    var topicClient = new TopicClient(loop, network, coordinators);
+    var adminRoutes = new AdminRoutes(leader.andThen(CompletableFuture::join));
+    addRoutes(adminRoutes.createRoutes());
+    topicClient = new TopicClient(loop, network, coordinators);
     addRoutes(TopicRoutes.createRoutes(topicClient));
+    addRoutes(
+        new ConnectorRoutes(adminRoutes::relay, topicClient::getTopic, policy).createRoutes());
     server = new HttpServer(address, router, policy.getTls().orElse(null));
     String scheme = policy.getTls().isPresent() ? "https://" : "http://";
     url = URI.create(scheme + new Address(address.host(), server.getPort()));
@@ -68,6 +72,10 @@ public final class AdminServer implements AutoCloseable {
     return reply.statusCode() == HttpURLConnection.HTTP_OK
         ? Optional.of(Json.MAPPER.readValue(reply.json(), ClusterStatus.class))
         : Optional.empty();
+  }
+
+  public TopicClient getTopicClient() {
+    return topicClient;
   }
 
   public URI getUrl() {

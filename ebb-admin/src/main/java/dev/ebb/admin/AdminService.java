@@ -49,6 +49,8 @@ public final class AdminService {
                   .thenCompose(_ -> coordinator.listCoordinators()));
       case AdminMessage.Recover(boolean acceptsLoss) ->
           sendResult(connection, coordinator.recoverMetadata(acceptsLoss));
+      case AdminMessage.RenewLease(String name, long commandId) ->
+          sendResult(connection, coordinator.renewLease(name, commandId));
       case Reply _, AdminMessage.Waiting _ -> connection.close();
     }
   }

@@ -5,6 +5,8 @@ import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.catalog.Catalog;
 import dev.ebb.cluster.catalog.CatalogChange;
 import dev.ebb.cluster.catalog.CommittedOffset;
+import dev.ebb.cluster.catalog.Connector;
+import dev.ebb.cluster.catalog.ConnectorChange;
 import dev.ebb.cluster.catalog.Generation;
 import dev.ebb.cluster.catalog.GroupRecord;
 import dev.ebb.cluster.catalog.SinkGroups;
@@ -21,7 +23,9 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 
-/** The topic settings and consumer groups of a backup. The groups lose their members. */
+/**
+ * The topic settings, connectors and consumer groups of a backup. The groups lose their members.
+ */
 final class RestoredCatalog {
   /**
    * Keeps a group's change within {@link CatalogChange#MAX_PART_BYTES}, with the longest metadata.
@@ -36,7 +40,10 @@ final class RestoredCatalog {
 
   RestoredCatalog(ClusterDescription source, Checkpoints checkpoints) {
     this.source = source;
-    groups = source.catalog().groups().stream().flatMap(RestoredSinkGroups::expandGroup).toList();
+    groups =
+        source.catalog().groups().stream()
+            .flatMap(group -> RestoredSinkGroups.expandGroup(group, source.clusterId()))
+            .toList();
     List<Integer> shardCounts =
         source.deployment().chains().stream().map(Deployment.ChainDescriptor::shardCount).toList();
     checkpoints
@@ -125,6 +132,11 @@ final class RestoredCatalog {
               topic.retentionMs(),
               topic.retentionBytes(),
               topic.deletesUnread()));
+    }
+    for (Connector connector : catalog.connectors()) {
+      changes.add(
+          new CatalogChange.ChangeConnector(
+              connector.getName(), new ConnectorChange.Restore(connector)));
     }
     // A group that was active at the backup still is, and so protects its unread records.
     long ageMs = Math.max(0, System.currentTimeMillis() - source.timeMs());

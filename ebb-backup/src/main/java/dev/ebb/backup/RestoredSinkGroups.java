@@ -16,16 +16,18 @@ final class RestoredSinkGroups {
    * Returns a group for each position that the sink may have, whose metadata identifies it. The
    * earlier position comes last, since only a sink's last group holds back retention.
    */
-  static Stream<GroupRecord> expandGroup(GroupRecord group) {
+  static Stream<GroupRecord> expandGroup(GroupRecord group, String clusterId) {
+    if (!SinkGroups.isSinkGroup(group.id())
+        || SinkGroups.belongsToOtherCluster(group.id(), clusterId)) {
+      return Stream.of(group);
+    }
     var committed = new HashMap<Integer, Long>();
     var pending = new HashMap<Integer, Long>();
     for (CommittedOffset offset : group.offsets()) {
       committed.put(offset.partition(), offset.offset());
-      SinkGroups.findPendingOffset(offset).ifPresent(end -> pending.put(offset.partition(), end));
+      pending.put(offset.partition(), SinkGroups.findPendingOffset(offset).orElse(offset.offset()));
     }
-    if (!SinkGroups.isSinkGroup(group.id()) || pending.isEmpty()) {
-      return Stream.of(group);
-    }
+
     GroupRecord start =
         copyGroup(group, group.id(), committed, SinkGroups.identifyCommittedOffsets(committed));
     GroupRecord end =

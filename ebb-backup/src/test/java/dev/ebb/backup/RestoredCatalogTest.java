@@ -25,7 +25,7 @@ class RestoredCatalogTest {
   @CsvSource({
     "ebb-sink:a:out:b, 10, 10, 10 lost",
     "ebb-sink:a:out:b, 20, 20, 20",
-    "ebb-sink:a:out:b, 20, 10 lost, 10 lost",
+    "ebb-sink:predecessor:out:b, 20, 10 lost, 10 lost",
     "other, 10, text, text"
   })
   void marksOnlyASinkThatSkipsDeletedRecords(
@@ -44,7 +44,7 @@ class RestoredCatalogTest {
             "a",
             0,
             Deployment.ofChains("test", List.of(chain)),
-            new Catalog.Snapshot(List.of(group), List.of()));
+            new Catalog.Snapshot(List.of(group), List.of(), List.of()));
     var output = new TaskSnapshot.OutputPosition("out", START_OFFSET, 0, 30, 0, 0, 0);
     var snapshot =
         new TaskSnapshot(

@@ -17,7 +17,7 @@ class RestoredSinkGroupsTest {
 
   @Test
   void keepsBothEndsOfTheLastTransaction() {
-    assertThat(RestoredSinkGroups.expandGroup(createGroup(SINK_ID, 10, "pending=15")))
+    assertThat(RestoredSinkGroups.expandGroup(createGroup(SINK_ID, 10, "pending=15"), "a"))
         .containsExactly(
             createGroup(
                 "ebb-sink:pending-a:out:b", 15, SinkGroups.identifyPendingOffsets(Map.of(0, 15L))),
@@ -25,16 +25,17 @@ class RestoredSinkGroupsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"pending=10", SinkGroups.REJECTION_MARKER, "10"})
+  @ValueSource(strings = {"pending=10", "rejected", "", "@writer", "10"})
   void keepsOneGroupOfASinkWithoutATransaction(String metadata) {
-    assertThat(RestoredSinkGroups.expandGroup(createGroup(SINK_ID, 10, metadata)))
+    assertThat(RestoredSinkGroups.expandGroup(createGroup(SINK_ID, 10, metadata), "a"))
         .containsExactly(createGroup(SINK_ID, 10, "10"));
   }
 
-  @Test
-  void changesNoOtherGroup() {
-    GroupRecord group = createGroup("other", 10, "pending=15");
-    assertThat(RestoredSinkGroups.expandGroup(group)).containsExactly(group);
+  @ParameterizedTest
+  @ValueSource(strings = {"other", "ebb-sink:predecessor:out:b"})
+  void changesNoOtherGroup(String groupId) {
+    GroupRecord group = createGroup(groupId, 10, "pending=15");
+    assertThat(RestoredSinkGroups.expandGroup(group, "a")).containsExactly(group);
   }
 
   private static GroupRecord createGroup(String id, long offset, String metadata) {

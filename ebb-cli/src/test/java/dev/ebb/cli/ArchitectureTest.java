@@ -120,7 +120,7 @@ class ArchitectureTest {
   @CsvSource({
     "io.netty.., dev.ebb.admin.http dev.ebb.cluster.system dev.ebb.cluster.security"
         + " dev.ebb.gateway.kafka",
-    "org.apache.kafka.., dev.ebb.gateway.. dev.ebb.cli..",
+    "org.apache.kafka.., dev.ebb.gateway.. dev.ebb.connectors.. dev.ebb.cli..",
     "org.apache.ratis.., dev.ebb.coordinator.consensus",
     "software.amazon.., dev.ebb.state.objects dev.ebb.cli.."
   })

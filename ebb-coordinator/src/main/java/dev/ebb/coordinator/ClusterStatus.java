@@ -45,6 +45,7 @@ public record ClusterStatus(
     long deadLetters,
     Tasks tasks,
     List<Source> sources,
+    List<ConnectorStatus> connectors,
     Map<String, Output> outputs,
     Map<String, Long> watermarksMs,
     Map<String, Traffic> traffic,

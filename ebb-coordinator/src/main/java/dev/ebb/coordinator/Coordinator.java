@@ -153,6 +153,18 @@ public final class Coordinator implements AutoCloseable {
     return stored;
   }
 
+  /** Extends the lease of an attached connector. The future fails like that of {@link #submit}. */
+  public CompletableFuture<ConnectorStatus.Lease> renewLease(String connectorName, long commandId) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          if (leader == null) {
+            throw new NotLeaderException(leadership.leader());
+          }
+          return leader.getConnectors().renewLease(connectorName, commandId);
+        },
+        loop);
+  }
+
   /** The future fails with {@link NotLeaderException} on a follower. */
   public CompletableFuture<List<CoordinatorStatus>> listCoordinators() {
     return CompletableFuture.supplyAsync(() -> createChanges().listCoordinators(), loop);

@@ -7,8 +7,8 @@ import java.util.Optional;
 /**
  * The cluster's most serious problem.
  *
- * @param state "stopped", "sink blocked", "failure", "recovering", "overloaded", "late", "source
- *     stopped", "waiting", "degraded" or "healthy"
+ * @param state "stopped", "sink blocked", "connector failed", "failure", "recovering",
+ *     "overloaded", "late", "source stopped", "waiting", "degraded" or "healthy"
  */
 public record Health(String state, String reason) {
   private static final long LATE_WINDOW_LIFETIME_MS = 30_000;
@@ -31,6 +31,11 @@ public record Health(String state, String reason) {
     }
     if (!symptoms.blockedSinks.isEmpty()) {
       return new Health("sink blocked", symptoms.blockedSinks.getFirst());
+    }
+    for (ConnectorStatus connector : status.connectors()) {
+      if (connector.hasFailed()) {
+        return new Health("connector failed", connector.name() + ": " + connector.error());
+      }
     }
     if (symptoms.recentFailure.isPresent()) {
       return new Health(

@@ -70,6 +70,7 @@ final class Leader implements AutoCloseable {
   private final OperatorService operatorService;
   private final Monitor monitor;
   private final TableLoads tableLoads;
+  private final ConnectorSupervisor connectors;
   private final List<Cancellable> timers;
   private ControlMessage.DeploymentChange announced;
   private PlannerRunner planner;
@@ -101,6 +102,7 @@ final class Leader implements AutoCloseable {
     var fencer = new Fencer(proposer);
     detector = new FailureDetector(loop, network, state, fencer, handover, previousLeader);
     slowLinks = new SlowLinkDetector(config.latencyLimit());
+    connectors = new ConnectorSupervisor(loop, state, proposer);
     sessions =
         new Sessions(
             loop,
@@ -108,6 +110,7 @@ final class Leader implements AutoCloseable {
             proposer,
             verifier::getUploadedVersion,
             detector,
+            connectors,
             this::recordReport,
             this::recordAbort,
             this::recordStandbys,
@@ -175,6 +178,10 @@ final class Leader implements AutoCloseable {
     return metadataRecovery;
   }
 
+  ConnectorSupervisor getConnectors() {
+    return connectors;
+  }
+
   OperatorService getOperatorService() {
     return operatorService;
   }
@@ -183,6 +190,7 @@ final class Leader implements AutoCloseable {
   void onApplied(List<Command> commands, ClusterState.Changes changes) {
     followDeployment();
     sessions.broadcast(changes);
+    sessions.broadcastConnectors();
     commands.forEach(this::announceAllocation);
     monitor.recordChanges(commands, changes);
     boolean haveMembersChanged = !changes.members().isEmpty();
@@ -211,6 +219,7 @@ final class Leader implements AutoCloseable {
     waits.addAll(logMaintenance.describeWaits());
     waits.addAll(scaler.describeWaits());
     waits.addAll(migrations.describeWaits());
+    waits.addAll(connectors.describeWaits());
     return new StatusBuilder.LeaderView(
         reports,
         sessions::isConnected,
@@ -218,6 +227,7 @@ final class Leader implements AutoCloseable {
         route -> standbys.findReadyStandby(route) != null,
         waits,
         monitor.listLateWindows(),
+        connectors.listConnectors(),
         plan);
   }
 
@@ -327,6 +337,7 @@ final class Leader implements AutoCloseable {
     logMaintenance.reconcile();
     assignTasks();
     scaler.releaseWorkers();
+    connectors.releaseAbandonedConnectors();
   }
 
   private void prepareFailover(Set<Incarnation> suspects) {

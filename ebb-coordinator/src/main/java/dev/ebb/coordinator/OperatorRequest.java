@@ -1,6 +1,7 @@
 package dev.ebb.coordinator;
 
 import dev.ebb.cluster.NodeId;
+import dev.ebb.cluster.catalog.ConnectorChange;
 import dev.ebb.cluster.metadata.Deployment;
 import dev.ebb.cluster.metadata.RecoveryOverride;
 import org.jspecify.annotations.Nullable;
@@ -34,4 +35,6 @@ public sealed interface OperatorRequest {
 
   /** Resumes a stopped task, and turns the record that stopped it into a dead letter. */
   record SkipRecord(String task) implements OperatorRequest {}
+
+  record ChangeConnector(String name, ConnectorChange change) implements OperatorRequest {}
 }

@@ -3,6 +3,8 @@ package dev.ebb.coordinator;
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.Outcome;
+import dev.ebb.cluster.catalog.CatalogChange;
+import dev.ebb.cluster.catalog.ConnectorChange;
 import dev.ebb.cluster.control.Route;
 import dev.ebb.cluster.control.TaskReport;
 import dev.ebb.cluster.control.TaskReport.Phase;
@@ -90,6 +92,8 @@ final class OperatorService implements AutoCloseable {
           createDrain(node, isCancelled);
       case OperatorRequest.Deploy(Deployment deployment, boolean mayChangeKeys) ->
           new Command.ProposeDeployment(deployment, mayChangeKeys);
+      case OperatorRequest.ChangeConnector(String name, ConnectorChange change) ->
+          new Command.ChangeCatalog(new CatalogChange.ChangeConnector(name, change));
     };
   }
 

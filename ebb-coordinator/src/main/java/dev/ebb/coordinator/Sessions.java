@@ -64,6 +64,7 @@ final class Sessions implements Receiver<ControlMessage>, AutoCloseable {
   private final ClusterState state;
   private final Proposer proposer;
   private final FailureDetector detector;
+  private final ConnectorSupervisor connectors;
   private final ClockRecorder clockRecorder;
   private final ClockQuorum clocks = new ClockQuorum();
   private final BiConsumer<Incarnation, Report> onReport;
@@ -81,6 +82,7 @@ final class Sessions implements Receiver<ControlMessage>, AutoCloseable {
   private final SortedMap<NodeId, Member> changedMembers = new TreeMap<>();
   private final SortedMap<TaskId, Route> changedRoutes = new TreeMap<>();
   private ControlMessage.@Nullable LoadingTables loadingTables;
+  private ControlMessage.Connectors announcedConnectors;
   private boolean isFlushScheduled;
   private boolean isBroadcastPaused;
 
@@ -103,6 +105,7 @@ final class Sessions implements Receiver<ControlMessage>, AutoCloseable {
       Proposer proposer,
       LongSupplier uploadedVersion,
       FailureDetector detector,
+      ConnectorSupervisor connectors,
       BiConsumer<Incarnation, Report> onReport,
       Consumer<ControlMessage.MigrationAborted> onAbort,
       BiConsumer<Incarnation, List<Route>> onStandbys,
@@ -112,6 +115,8 @@ final class Sessions implements Receiver<ControlMessage>, AutoCloseable {
     this.proposer = proposer;
     this.uploadedVersion = uploadedVersion;
     this.detector = detector;
+    this.connectors = connectors;
+    announcedConnectors = connectors.createAnnouncement();
     this.onReport = onReport;
     this.onAbort = onAbort;
     this.onStandbys = onStandbys;
@@ -143,6 +148,21 @@ final class Sessions implements Receiver<ControlMessage>, AutoCloseable {
   void broadcast(ControlMessage.LoadingTables tables) {
     loadingTables = tables;
     sessions.keySet().forEach(connection -> connection.send(tables));
+  }
+
+  /** Announces the running connectors if they have changed. */
+  void broadcastConnectors() {
+    ControlMessage.Connectors latest = connectors.createAnnouncement();
+    if (!latest.equals(announcedConnectors)) {
+      announcedConnectors = latest;
+      sessions.values().forEach(this::sendConnectors);
+    }
+  }
+
+  private void sendConnectors(Session session) {
+    if (session.incarnation != null) {
+      session.connection.send(announcedConnectors);
+    }
   }
 
   void broadcast(ClusterState.Changes changes) {
@@ -218,6 +238,7 @@ final class Sessions implements Receiver<ControlMessage>, AutoCloseable {
     if (loadingTables != null) {
       session.connection.send(loadingTables);
     }
+    sendConnectors(session);
   }
 
   private void handleRequest(Session session, ControlMessage message) {
@@ -244,6 +265,8 @@ final class Sessions implements Receiver<ControlMessage>, AutoCloseable {
           detector.recordBlockingCall(session.incarnation, call);
       case ControlMessage.Problem problem when session.incarnation != null ->
           detector.getProblems().recordProblem(session.incarnation, problem);
+      case ControlMessage.ConnectorReports(var reports) when session.incarnation != null ->
+          connectors.recordReports(session.incarnation, reports);
       // Only the leader begins a term. After any other, it would never serve again.
       case Submit(_, Command.BeginTerm _) -> refuseRequest(session, message);
       case Submit submit when proposer.getQueueLength() < MAX_QUEUED_COMMANDS ->

@@ -49,6 +49,7 @@ final class StatusBuilder {
       Predicate<Route> hasStandby,
       List<String> waits,
       List<LateWindow> lateWindows,
+      List<ConnectorStatus> connectors,
       Plan plan) {}
 
   private StatusBuilder(ClusterState state, @Nullable NodeId leader, @Nullable LeaderView view) {
@@ -103,6 +104,7 @@ final class StatusBuilder {
         deadLetters,
         tasks,
         progressSummary.listSources(),
+        view == null ? List.of() : view.connectors(),
         progressSummary.getOutputs(),
         progressSummary.getWatermarksMs(),
         reports.summarizeTraffic(),

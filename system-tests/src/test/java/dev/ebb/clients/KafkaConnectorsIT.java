@@ -32,7 +32,6 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterEach;
@@ -103,7 +102,9 @@ class KafkaConnectorsIT {
               .toList());
       producer.initTransactions();
 
-      String source = "source telemetry --kafka-topic in --url " + cluster.getAdminUri();
+      String source =
+          "source telemetry --kafka-topic in --kafka-group monitored --url "
+              + cluster.getAdminUri();
       String sink = "sink rejects --kafka-topic out --bootstrap " + cluster.getBootstrapAddress();
       // Two sources compete throughout, and each round but the last ends by killing all connectors.
       for (int round = 0; round < 3; round++) {
@@ -120,7 +121,7 @@ class KafkaConnectorsIT {
       verifyRejectionAndSkip(producer, admin, cluster);
       pollUntil(consumer, () -> countRecords(receivedByKey) >= countRecords(sentByKey));
       waitUntilSinkHasCommitted(cluster, "out");
-      deleteCopiedRecords(admin, cluster);
+      deleteCopiedRecords(admin);
       verifyRefusalAfterAnotherClustersSink(producer, admin, cluster);
       startConnector(source + " --start-time 2020-01-01T00:00:00Z");
       assertThat(programs.getLast().awaitExit(2).readErrors()).contains("--start-time");
@@ -172,8 +173,7 @@ class KafkaConnectorsIT {
   }
 
   /** Like retention, this deletes the transaction markers after the last record too. */
-  private static void deleteCopiedRecords(Admin admin, LocalCluster cluster) throws Exception {
-    Uuid topicId = admin.describeTopics(List.of("in")).allTopicNames().get().get("in").topicId();
+  private static void deleteCopiedRecords(Admin admin) throws Exception {
     var partition = new TopicPartition("in", 0);
     long endOffset =
         admin
@@ -181,22 +181,16 @@ class KafkaConnectorsIT {
             .partitionResult(partition)
             .get()
             .offset();
-    HttpRequest query =
-        HttpRequest.newBuilder(
-                cluster
-                    .getAdminUri()
-                    .resolve("/sources/telemetry?partition=0&source=" + topicId + "/" + partition))
-            .header("Content-Type", "application/vnd.ebb.records.v2")
-            .POST(HttpRequest.BodyPublishers.ofByteArray(new byte[1]))
-            .build();
-    try (var client = HttpClient.newHttpClient()) {
-      await()
-          .atMost(Program.TIMEOUT)
-          .untilAsserted(
-              () ->
-                  assertThat(client.send(query, HttpResponse.BodyHandlers.ofString()).body())
-                      .containsPattern("\"offset\" ?: ?" + endOffset + "\\b"));
-    }
+    await()
+        .atMost(Program.TIMEOUT)
+        .untilAsserted(
+            () ->
+                assertThat(
+                        admin
+                            .listConsumerGroupOffsets("monitored")
+                            .partitionsToOffsetAndMetadata()
+                            .get())
+                    .containsEntry(partition, new OffsetAndMetadata(endOffset)));
     admin.deleteRecords(Map.of(partition, RecordsToDelete.beforeOffset(endOffset))).all().get();
   }
 

@@ -67,7 +67,7 @@ public final class EbbProcesses {
     return urlOption;
   }
 
-  JsonNode fetchStatus() throws IOException {
+  public JsonNode fetchStatus() throws IOException {
     URI url = URI.create(urlOption.substring("--url=".length()) + "/status");
     try (InputStream body = url.toURL().openStream()) {
       return JsonMapper.shared().readTree(body);
@@ -143,13 +143,18 @@ public final class EbbProcesses {
 
   /** Writes a jar with {@code definition}, which must need no other class of the tests. */
   public Path writePipelineJar(Class<? extends PipelineDefinition> definition) throws IOException {
+    return writeJar(definition, PipelineDefinition.class);
+  }
+
+  /** Writes a jar in which {@code definition} provides {@code service}. */
+  public <T> Path writeJar(Class<? extends T> definition, Class<T> service) throws IOException {
     Path file = directory.resolve(definition.getSimpleName() + ".jar");
     String classFile = definition.getName().replace('.', '/') + ".class";
     try (var jar = new JarOutputStream(Files.newOutputStream(file));
         InputStream code = definition.getResourceAsStream("/" + classFile)) {
       jar.putNextEntry(new JarEntry(classFile));
       code.transferTo(jar);
-      jar.putNextEntry(new JarEntry("META-INF/services/" + PipelineDefinition.class.getName()));
+      jar.putNextEntry(new JarEntry("META-INF/services/" + service.getName()));
       jar.write(definition.getName().getBytes(StandardCharsets.UTF_8));
     }
     return file;

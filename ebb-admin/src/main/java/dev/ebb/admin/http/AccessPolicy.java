@@ -70,6 +70,13 @@ public final class AccessPolicy {
     }
   }
 
+  /** Returns the user of a request that has passed the checks, or nothing without credentials. */
+  public Optional<User> findUser(Request request) {
+    return credentials.isAuthenticationRequired()
+        ? Optional.of(authenticateUser(request))
+        : Optional.empty();
+  }
+
   void checkAuthentication(Request request) {
     if (credentials.isAuthenticationRequired()) {
       authenticateUser(request);

@@ -17,6 +17,7 @@ import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -32,6 +33,7 @@ final class BlockingChannel extends SimpleChannelInboundHandler<HttpObject> {
   /** An empty element marks the end of the input. */
   private final BlockingQueue<Optional<HttpObject>> messages = new LinkedBlockingQueue<>();
 
+  private final CountDownLatch inputEnd = new CountDownLatch(1);
   private boolean hasReceivedMessage;
 
   BlockingChannel(Channel channel, Consumer<BlockingChannel> onFirstMessage) {
@@ -56,7 +58,7 @@ final class BlockingChannel extends SimpleChannelInboundHandler<HttpObject> {
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event instanceof ChannelInputShutdownReadComplete) {
-      messages.add(Optional.empty());
+      endInput();
       if (!hasReceivedMessage) {
         close();
       }
@@ -65,7 +67,7 @@ final class BlockingChannel extends SimpleChannelInboundHandler<HttpObject> {
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    messages.add(Optional.empty());
+    endInput();
   }
 
   @Override
@@ -92,6 +94,17 @@ final class BlockingChannel extends SimpleChannelInboundHandler<HttpObject> {
     }
   }
 
+  /** See {@link Request.Client}. */
+  boolean awaitDisconnect(Duration timeout) throws IOException {
+    channel.read();
+    try {
+      return inputEnd.await(timeout.toNanos(), TimeUnit.NANOSECONDS);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException();
+    }
+  }
+
   void writeMessage(HttpObject message) throws IOException {
     ChannelFuture write = channel.writeAndFlush(message);
     if (!write.awaitUninterruptibly(WRITE_TIMEOUT.toMillis()) || !write.isSuccess()) {
@@ -109,6 +122,11 @@ final class BlockingChannel extends SimpleChannelInboundHandler<HttpObject> {
 
   void close() {
     var _ = channel.close();
+  }
+
+  private void endInput() {
+    messages.add(Optional.empty());
+    inputEnd.countDown();
   }
 
   /** The copy needs no release, so a connection can end with unread messages. */

@@ -65,6 +65,7 @@ final class HttpConnection {
               channel.getLocalAddress(),
               channel.getRemoteAddress(),
               body,
+              channel::awaitDisconnect,
               /* pathSuffix= */ "");
       response = router.createResponse(request, this::recordAuthorization);
     } catch (HttpException refusal) {

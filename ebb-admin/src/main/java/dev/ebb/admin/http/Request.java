@@ -6,6 +6,7 @@ import java.io.InputStream;
 import java.net.HttpURLConnection;
 import java.net.SocketAddress;
 import java.net.URI;
+import java.time.Duration;
 import java.util.Locale;
 
 /**
@@ -20,14 +21,21 @@ public record Request(
     SocketAddress localAddress,
     SocketAddress remoteAddress,
     InputStream body,
+    Client client,
     String pathSuffix) {
+  /** The other end of the connection. */
+  public interface Client {
+    /** Returns whether it has closed the connection within {@code timeout}. */
+    boolean awaitDisconnect(Duration timeout) throws IOException;
+  }
+
   /** Returns the first value of a header, or an empty string. */
   public String getHeader(String name) {
     return headers.get(name, "");
   }
 
   Request withPathSuffix(String suffix) {
-    return new Request(method, uri, headers, localAddress, remoteAddress, body, suffix);
+    return new Request(method, uri, headers, localAddress, remoteAddress, body, client, suffix);
   }
 
   /** Returns the body, or refuses the request if its type is another or it is too large. */

@@ -5,6 +5,7 @@ import dev.ebb.cluster.control.Counters;
 import dev.ebb.coordinator.ClusterOverview;
 import dev.ebb.coordinator.ClusterOverview.Chain;
 import dev.ebb.coordinator.ClusterStatus;
+import dev.ebb.coordinator.ConnectorStatus;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
@@ -47,6 +48,7 @@ final class Metrics {
       addTotals(text, overview);
     }
     addSources(text, overview.status().sources());
+    addConnectors(text, overview.status().connectors());
     addOutputs(text, overview.status().outputs());
     addStages(text, overview);
   }
@@ -72,6 +74,35 @@ final class Metrics {
         sources,
         labels,
         source -> source.lagMs() == null ? Double.NaN : source.lagMs() / 1e3);
+  }
+
+  private static void addConnectors(PrometheusText text, List<ConnectorStatus> connectors) {
+    Function<ConnectorStatus, Map<String, String>> labels =
+        connector -> Map.of("connector", connector.name(), "topic", connector.topic());
+    text.add(
+        "connector_up",
+        "Whether a connector runs, and has no error.",
+        connectors,
+        labels,
+        connector -> connector.state().equals("running") ? 1 : 0);
+    text.add(
+        "connector_failed",
+        "Whether a connector waits for an operator.",
+        connectors,
+        labels,
+        connector -> connector.hasFailed() ? 1 : 0);
+    text.add(
+        "connector_lag_records",
+        "The records that a connector has yet to copy, or NaN if it does not run.",
+        connectors,
+        labels,
+        connector -> connector.hasLag() ? connector.lagRecords() : Double.NaN);
+    text.add(
+        "connector_records_total",
+        "The records that a connector has copied.",
+        connectors,
+        labels,
+        ConnectorStatus::copiedRecords);
   }
 
   private static void addOutputs(PrometheusText text, Map<String, ClusterStatus.Output> outputs) {

@@ -5,6 +5,10 @@ import dev.ebb.admin.http.Request;
 import dev.ebb.admin.http.Response;
 import dev.ebb.api.Message;
 import dev.ebb.api.Pipeline;
+import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.codec.Codec;
+import dev.ebb.api.codec.Codecs;
+import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.DecodingException;
 import dev.ebb.gateway.rpc.SourceWriter;
 import dev.ebb.gateway.rpc.TopicClient;
@@ -25,6 +29,11 @@ public final class DeadLetterRoutes {
   public static final String DISCARDS_PATH = "/discards";
   public static final String STATES_PATH = "/dead-letter-states";
 
+  public static final String CONTENT_TYPE = "application/vnd.ebb.records.v2";
+  public static final Codec<List<Message>> BATCH_CODEC = Codecs.ofList(Message.CODEC);
+
+  private static final int MAX_ELEMENT_COUNT = 250_000;
+
   /** A dead letter is part of one stored value, so a request can hold any of them. */
   private static final int MAX_REPLAY_BYTES = TaskStore.MAX_VALUE_BYTES;
 
@@ -36,8 +45,7 @@ public final class DeadLetterRoutes {
 
   /** Serves one request at a time, since each needs several copies of its body on the heap. */
   synchronized Response replayDeadLetters(Request request) throws IOException {
-    List<Message> deadLetters =
-        SourceRoute.decodeBatch(request.readBody(SourceRoute.CONTENT_TYPE, MAX_REPLAY_BYTES));
+    List<Message> deadLetters = decodeBatch(request.readBody(CONTENT_TYPE, MAX_REPLAY_BYTES));
     if (!deadLetters.stream().allMatch(DeadLetterRoutes::isReplayable)) {
       throw TopicRoutes.createInvalid(
           "a dead letter has no valid header '" + RedriveHeader.NAME + "'");
@@ -83,6 +91,14 @@ public final class DeadLetterRoutes {
       return RedriveHeader.find(deadLetter).isPresent();
     } catch (DecodingException _) {
       return false;
+    }
+  }
+
+  private static List<Message> decodeBatch(byte[] body) {
+    try {
+      return BATCH_CODEC.decode(new Decoder(Bytes.wrap(body), MAX_ELEMENT_COUNT));
+    } catch (DecodingException e) {
+      throw TopicRoutes.createInvalid("the body is malformed: " + e.getMessage());
     }
   }
 }

@@ -60,9 +60,6 @@ public final class TopicRoutes {
     return List.of(
         createRoute("POST", "/producers", Right.PRODUCE, _ -> ingress.createProducer()),
         createRoute("POST", "/topics/*", Right.PRODUCE, ingress::writeLines),
-        createRoute("POST", "/sources/*", Right.PRODUCE, sources::appendRecords),
-        createRoute("POST", "/source-heartbeats/*", Right.PRODUCE, sources::appendHeartbeats),
-        createRoute("POST", "/source-offsets/*", Right.PRODUCE, sources::storeOffset),
         createRoute("POST", "/retired-sources/*", Right.ADMINISTER, sources::retireSource),
         createRoute("POST", "/idle-inputs", Right.ADMINISTER, sources::declareIdle),
         createRoute(
@@ -174,17 +171,16 @@ public final class TopicRoutes {
   }
 
   private static Route createRoute(String method, String path, Right right, Route.Handler handler) {
-    return new Route(
-        method,
-        path,
-        right,
-        request -> {
-          try {
-            return handler.handle(request);
-          } catch (RpcException failure) {
-            return createErrorResponse(failure);
-          }
-        });
+    return new Route(method, path, right, request -> handleRequest(handler, request));
+  }
+
+  /** Runs {@code handler}, and turns a failure of the workers into its response. */
+  public static Response handleRequest(Route.Handler handler, Request request) throws IOException {
+    try {
+      return handler.handle(request);
+    } catch (RpcException failure) {
+      return createErrorResponse(failure);
+    }
   }
 
   private static Response createErrorResponse(RpcException failure) {

@@ -4,6 +4,7 @@ import dev.ebb.admin.http.Json;
 import dev.ebb.cli.client.AdminClient;
 import dev.ebb.cli.client.UrlOption;
 import dev.ebb.coordinator.ClusterStatus;
+import dev.ebb.coordinator.ConnectorStatus;
 import dev.ebb.coordinator.latency.LateWindow;
 import java.io.IOException;
 import java.time.Instant;
@@ -88,6 +89,13 @@ public final class StatusCommand implements Callable<Integer> {
                 System.out.printf(
                     "source      %s into %s: %s, %,d records behind%n",
                     source.name(), source.topic(), source.state(), source.lagRecords()));
+    for (ConnectorStatus connector : status.connectors()) {
+      System.out.printf(
+          "connector   %s: %s%s%n",
+          connector.name(),
+          connector.state(),
+          connector.hasLag() ? ", %,d records behind".formatted(connector.lagRecords()) : "");
+    }
     status
         .outputs()
         .forEach(

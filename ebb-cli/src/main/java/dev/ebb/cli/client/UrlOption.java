@@ -8,11 +8,13 @@ import picocli.CommandLine.Option;
 
 /** The cluster that a command addresses. */
 public final class UrlOption {
+  private static final String DEFAULT_URL = "http://127.0.0.1:8080";
+
   @Option(
       names = "--url",
       paramLabel = "URL",
-      description = "The cluster's admin API. Default: ${DEFAULT-VALUE}.")
-  private URI url = URI.create("http://127.0.0.1:8080");
+      description = "The cluster's admin API. Default: " + DEFAULT_URL + ".")
+  private @Nullable URI url;
 
   @Option(
       names = "--credentials",
@@ -20,8 +22,13 @@ public final class UrlOption {
       description = "A user's directory of 'ebb credentials create', if the cluster is secured.")
   private @Nullable Path credentialsDirectory;
 
+  public boolean isGiven() {
+    return url != null || credentialsDirectory != null;
+  }
+
   public AdminClient createClient() {
     return new AdminClient(
-        url, credentialsDirectory == null ? null : UserCredentials.load(credentialsDirectory));
+        url == null ? URI.create(DEFAULT_URL) : url,
+        credentialsDirectory == null ? null : UserCredentials.load(credentialsDirectory));
   }
 }

@@ -1,27 +1,27 @@
 package dev.ebb.cli.connect;
 
-import dev.ebb.cluster.io.ReadFailures;
 import dev.ebb.cluster.system.ConfigurationException;
-import java.io.IOException;
-import java.io.StringReader;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Properties;
-import org.apache.kafka.clients.consumer.Consumer;
-import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.config.AbstractConfig;
+import org.apache.kafka.common.config.ConfigDef;
+import org.apache.kafka.common.internals.Topic;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The topic of an Apache Kafka cluster that a connector reads or writes. */
 final class KafkaOptions {
+  static final List<String> FILE_PROPERTIES =
+      List.of("ssl.keystore.location", "ssl.truststore.location");
+
   @Option(
       names = "--kafka",
       required = true,
       paramLabel = "HOST:PORT,...",
-      description = "The Kafka cluster's bootstrap servers.")
+      description = "The Kafka cluster's bootstrap servers, as the workers reach them.")
   private String bootstrapServers = "";
 
   @Option(
@@ -37,51 +37,39 @@ final class KafkaOptions {
       description = "Client properties for the Kafka cluster, such as its credentials.")
   private @Nullable Path configFile;
 
-  @Option(
-      names = "--allow-loss",
-      description =
-          "At the start, skip the records that retention has deleted before they were copied."
-              + " A source also continues after Kafka has truncated its log, and a sink skips"
-              + " all records that Kafka rejects.")
-  private boolean isLossAllowed;
-
-  /** Makes {@code consumer} resume at {@code offset}, and fail if that is deleted. */
-  void resumeAt(Consumer<?, ?> consumer, TopicPartition partition, long offset) {
-    long minOffset =
-        isLossAllowed
-            ? consumer.beginningOffsets(List.of(partition)).getOrDefault(partition, 0L)
-            : 0;
-    consumer.seek(partition, Math.max(offset, minOffset));
-  }
-
-  boolean isLossAllowed() {
-    return isLossAllowed;
+  String getBootstrapServers() {
+    return bootstrapServers;
   }
 
   String getTopic() {
+    if (!Topic.isValid(topic)) {
+      throw new ConfigurationException(
+          "--kafka-topic '" + topic + "' is no valid name of a Kafka topic");
+    }
     return topic;
   }
 
-  Map<String, Object> loadConfig() throws IOException {
-    return loadConfig(bootstrapServers, configFile);
+  Map<String, String> loadProperties() {
+    return loadProperties(bootstrapServers, configFile);
   }
 
-  static Map<String, Object> loadConfig(String bootstrapServers, @Nullable Path file)
-      throws IOException {
-    var properties = new Properties();
-    if (file != null) {
-      try {
-        properties.load(new StringReader(Files.readString(file).replaceFirst("^\uFEFF", "")));
-      } catch (IOException | IllegalArgumentException e) {
-        throw new ConfigurationException(
-            "cannot read the properties in " + file + ": " + ReadFailures.describeCause(e), e);
-      }
+  /** Resolves the variables of config providers here, since they refer to this machine. */
+  static Map<String, String> loadProperties(String bootstrapServers, @Nullable Path file) {
+    var properties = new HashMap<String, String>();
+    try {
+      new AbstractConfig(new ConfigDef(), PropertiesFile.readProperties(file), /* doLog= */ false)
+          .originals()
+          .forEach((name, value) -> properties.put(name, value.toString()));
+    } catch (KafkaException e) {
+      throw new ConfigurationException(
+          "cannot resolve the variables in " + file + ": " + e.getMessage(), e);
     }
-    var config = new HashMap<String, Object>();
+    // A file that other programs use too may have their group, whose offsets must not change.
     properties
-        .stringPropertyNames()
-        .forEach(name -> config.put(name, properties.getProperty(name)));
-    config.put("bootstrap.servers", bootstrapServers);
-    return config;
+        .keySet()
+        .removeIf(
+            name -> name.matches("config\\.providers.*|group\\.id|(key|value)\\.(de)?serializer"));
+    properties.put("bootstrap.servers", bootstrapServers);
+    return properties;
   }
 }

@@ -1,13 +1,15 @@
 package dev.ebb.cli.connect;
 
-import dev.ebb.cli.client.RetryingClient;
+import dev.ebb.api.codec.Bytes;
 import dev.ebb.cli.client.UrlOption;
+import dev.ebb.cluster.catalog.ConnectorDefinition;
+import dev.ebb.deploy.ContentStore;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.time.OffsetDateTime;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
-import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.common.KafkaException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -15,7 +17,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code ebb connect source}. */
-@Command(name = "source", description = "Copy a Kafka topic into an input topic.")
+@Command(name = "source", description = "Copy a Kafka topic into an input topic, exactly once.")
 final class KafkaSourceCommand implements Callable<Integer> {
   @Parameters(paramLabel = "TOPIC", description = "An input topic.")
   private String topic = "";
@@ -28,20 +30,48 @@ final class KafkaSourceCommand implements Callable<Integer> {
               + " cannot change it. Default: the oldest record.")
   private @Nullable OffsetDateTime startTime;
 
+  @Option(
+      names = "--kafka-group",
+      paramLabel = "GROUP",
+      description =
+          "The Kafka group that gets the offsets, for lag monitors. Default:"
+              + " ebb-source:CLUSTER:TOPIC.")
+  private @Nullable String groupId;
+
   @Mixin private KafkaOptions kafka = new KafkaOptions();
+  @Mixin private ConnectorOptions connector = new ConnectorOptions();
   @Mixin private UrlOption urlOption = new UrlOption();
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    Map<String, Object> config = kafka.loadConfig();
-    try (var client = new RetryingClient(urlOption.createClient());
-        var admin = Admin.create(config);
-        var consumer = KafkaClients.createConsumer(config);
-        var source = new KafkaSource(topic, kafka, startTime, client, admin, consumer)) {
-      source.copyTopic();
-      return 0;
-    } catch (KafkaException e) {
-      throw KafkaClients.describeFailure(e);
+    Map<String, String> properties = kafka.loadProperties();
+    Map<String, Bytes> files = PropertiesFile.takeFiles(properties, KafkaOptions.FILE_PROPERTIES);
+    if (groupId != null) {
+      properties.put("group.id", groupId);
     }
+    var options =
+        new ConnectorDefinition.Options(
+            connector.allowsLoss(),
+            /* allowsDuplicates= */ false,
+            startTime == null ? null : toTimeMs(startTime),
+            List.of());
+    // An input may have sources in several Kafka clusters, whose topics have the same name.
+    String serversHash =
+        ContentStore.computeHash(kafka.getBootstrapServers().getBytes(StandardCharsets.UTF_8));
+    String name = "%s-from-%s-%.6s".formatted(topic, kafka.getTopic(), serversHash);
+    return connector.runConnector(
+        new ConnectorRequest(
+            name,
+            ConnectorDefinition.KAFKA_SOURCE,
+            topic,
+            kafka.getTopic(),
+            options,
+            properties,
+            files),
+        urlOption::createClient);
+  }
+
+  static long toTimeMs(OffsetDateTime time) {
+    return Math.max(0, time.toInstant().toEpochMilli());
   }
 }

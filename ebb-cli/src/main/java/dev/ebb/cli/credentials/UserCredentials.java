@@ -21,7 +21,7 @@ public final class UserCredentials {
   private final String token;
   private final @Nullable SSLContext tlsContext;
 
-  private UserCredentials(String token, @Nullable SSLContext tlsContext) {
+  public UserCredentials(String token, @Nullable SSLContext tlsContext) {
     this.token = token;
     this.tlsContext = tlsContext;
   }

@@ -3,7 +3,6 @@ package dev.ebb.cli.deadletter;
 import dev.ebb.admin.http.Json;
 import dev.ebb.admin.topics.DeadLetterRoutes;
 import dev.ebb.admin.topics.ReadRoute;
-import dev.ebb.admin.topics.SourceRoute;
 import dev.ebb.api.Message;
 import dev.ebb.api.Pipeline;
 import dev.ebb.cli.client.PageReader;
@@ -75,8 +74,8 @@ record DeadLetterClient(RetryingClient client) {
     if (!replays.isEmpty()) {
       client.post(
           formatTarget(DeadLetterRoutes.REPLAYS_PATH, batch.partition),
-          SourceRoute.CONTENT_TYPE,
-          SourceRoute.BATCH_CODEC.toByteArray(replays));
+          DeadLetterRoutes.CONTENT_TYPE,
+          DeadLetterRoutes.BATCH_CODEC.toByteArray(replays));
     }
     return replays.size();
   }

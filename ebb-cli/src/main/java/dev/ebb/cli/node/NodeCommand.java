@@ -99,11 +99,17 @@ public final class NodeCommand implements Callable<Integer> {
               options.security.getCredentials());
       monitor.observeNetwork(network);
       monitor.observeWatchdogLoop(replicaLoop);
-      startHttpServer(replicaLoop, network, store);
+      AdminServer admin = startHttpServer(replicaLoop, network, store);
       WorkerRole workerRole =
           options.hasRole(Role.WORKER)
               ? new WorkerRole(
-                  options, network, store, memoryOptions.getCacheBytes(1), replicaLoop, taskOptions)
+                  options,
+                  network,
+                  store,
+                  memoryOptions.getCacheBytes(1),
+                  replicaLoop,
+                  taskOptions,
+                  admin)
               : null;
       Coordinator coordinator =
           options.hasRole(Role.COORDINATOR)
@@ -118,7 +124,7 @@ public final class NodeCommand implements Callable<Integer> {
     }
   }
 
-  private void startHttpServer(EventLoop loop, Network network, ObjectStore store) {
+  private AdminServer startHttpServer(EventLoop loop, Network network, ObjectStore store) {
     var httpAddress = new Address(options.bindHost, options.httpPort);
     var admin =
         new AdminServer(
@@ -130,6 +136,7 @@ public final class NodeCommand implements Callable<Integer> {
     admin.addRoutes(UploadRoutes.createRoutes(store));
     admin.addRoutes(MonitoringRoutes.createRoutes(monitor));
     LOG.info("Serving HTTP at {}; waiting for the coordinators", admin.getUrl());
+    return admin;
   }
 
   /** Returns once the cluster's deployment is known to agree with the options. */

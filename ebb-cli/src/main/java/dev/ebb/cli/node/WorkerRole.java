@@ -1,5 +1,6 @@
 package dev.ebb.cli.node;
 
+import dev.ebb.admin.AdminServer;
 import dev.ebb.cli.options.Failures;
 import dev.ebb.cli.options.TaskOptions;
 import dev.ebb.cli.warmup.WarmUpRun;
@@ -14,17 +15,22 @@ import dev.ebb.cluster.system.ConfigurationException;
 import dev.ebb.cluster.system.LocalDisk;
 import dev.ebb.cluster.system.NettyEventLoop;
 import dev.ebb.cluster.system.PendingWrites;
+import dev.ebb.connectors.WorkerConnectors;
+import dev.ebb.connectors.common.ConnectorEnvironment;
 import dev.ebb.coordinator.consensus.ClusterIdentity;
 import dev.ebb.coordinator.history.MetadataStore;
+import dev.ebb.deploy.ContentStore;
 import dev.ebb.deploy.JarLoader;
 import dev.ebb.deploy.PipelineVersions;
 import dev.ebb.gateway.kafka.KafkaGateway;
 import dev.ebb.gateway.rpc.RelayedPartitions;
+import dev.ebb.gateway.rpc.TopicClient;
 import dev.ebb.gateway.rpc.TopicServer;
 import dev.ebb.worker.Worker;
 import dev.ebb.worker.WorkerEnvironment;
 import dev.ebb.worker.warmup.WarmUpRunner;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.Objects;
@@ -46,6 +52,7 @@ final class WorkerRole {
   private final PendingWrites pendingWrites = new PendingWrites();
   private final NodeOptions options;
   private final KafkaGateway gateway;
+  private final TopicClient topicClient;
   private final WorkerEnvironment environment;
   private @Nullable PipelineVersions versions;
   private @Nullable WarmUpRunner warmUpRunner;
@@ -56,8 +63,10 @@ final class WorkerRole {
       ObjectStore store,
       long cacheBytes,
       EventLoop systemLoop,
-      TaskOptions taskOptions)
+      TaskOptions taskOptions,
+      AdminServer admin)
       throws IOException {
+    topicClient = admin.getTopicClient();
     this.options = options;
     boolean isSingleMachine = network.getAddress().isLoopback();
     warmUpRunner =
@@ -69,6 +78,10 @@ final class WorkerRole {
     gateway =
         KafkaGateway.bind(
             loop, options.bindHost, options.kafkaPort, options.security.getCredentials());
+    URI url = admin.getUrl();
+    gateway.advertiseAdminUrl(
+        URI.create(
+            url.getScheme() + "://" + new Address(options.getAdvertisedHost(), url.getPort())));
     environment =
         new WorkerEnvironment(
             loop,
@@ -168,6 +181,15 @@ final class WorkerRole {
         options.getNodeId(),
         new RelayedPartitions(loop, environment.network(), controlPlane));
     TopicServer.serve(loop, environment.network(), controlPlane, worker);
+    WorkerConnectors.start(
+        new ConnectorEnvironment(
+            loop,
+            controlPlane,
+            worker.getTopicService(),
+            gateway.getBatchDecoder(),
+            topicClient,
+            new ContentStore(environment.objectStore()),
+            options.dataDirectory.resolve("connectors")));
     FormUpgrader.start(environment, controlPlane, options.dataDirectory.resolve("form-upgrade"));
     return worker;
   }

@@ -2,6 +2,7 @@ package dev.ebb.cli.warmup;
 
 import dev.ebb.api.Message;
 import dev.ebb.api.codec.Bytes;
+import dev.ebb.gateway.batch.KafkaBatchDecoder;
 import dev.ebb.worker.topic.BatchDecoder;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -24,7 +25,8 @@ final class SampleSelector {
     var selected = new ArrayList<Bytes>();
     var sizeClasses = new BitSet();
     int recordCount = 0;
-    for (Bytes batch : batches) {
+    for (Bytes batch :
+        batches.stream().map(KafkaBatchDecoder::splitBatches).flatMap(List::stream).toList()) {
       List<Message> messages = decoder.decodeBatch(batch);
       int previousClassCount = sizeClasses.cardinality();
       messages.forEach(message -> sizeClasses.set(computeSizeClass(message)));

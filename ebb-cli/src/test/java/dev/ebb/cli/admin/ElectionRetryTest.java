@@ -144,6 +144,7 @@ class ElectionRetryTest {
             0,
             new ClusterStatus.Tasks(0, 0, 0, 0, 0, 0, 0),
             List.of(),
+            List.of(),
             Map.of(),
             Map.of(),
             Map.of(),

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ebb.api.Message;
 import dev.ebb.api.codec.Bytes;
-import dev.ebb.gateway.rpc.SourceWriter;
+import dev.ebb.gateway.Limits;
 import dev.ebb.runtime.operator.RedriveHeader;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -19,7 +19,7 @@ class DeadLetterClientTest {
   @Test
   void sendsALargeRecordWithoutOthers() {
     var remaining = new ArrayDeque<DeadLetter>();
-    List.of(10, 100_000, SourceWriter.MAX_BATCH_BYTES - 1000, 10)
+    List.of(10, 100_000, Limits.MAX_BATCH_BYTES - 1000, 10)
         .forEach(sizeBytes -> remaining.add(createDeadLetter(sizeBytes)));
 
     assertThat(DeadLetterClient.takeBatch(remaining)).hasSize(2);

@@ -1,5 +1,7 @@
 package dev.ebb.cluster.catalog;
 
+import dev.ebb.api.compat.Revision;
+import dev.ebb.api.compat.Since;
 import dev.ebb.cluster.Outcome;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -12,10 +14,16 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
 
-/** The consumer groups and topic settings, as a part of the coordinators' replicated state. */
+/**
+ * The consumer groups, topic settings and connectors, as a part of the coordinators' replicated
+ * state.
+ */
 public final class Catalog {
   /** The outcome of an update for which deleting the inactive groups does not free enough space. */
   public static final Outcome FULL = new Outcome.Rejected("the consumer groups exceed their space");
+
+  /** The outcome of deleting the group of a running sink, which names the partitions' writers. */
+  public static final Outcome SINK_RUNS = new Outcome.Rejected("the group's sink runs");
 
   static final long MAX_GROUP_BYTES = 32 << 20;
 
@@ -24,15 +32,25 @@ public final class Catalog {
   private static final Comparator<CommittedOffset> PARTITION_ORDER =
       Comparator.comparing(CommittedOffset::topic).thenComparingInt(CommittedOffset::partition);
 
-  /** The groups and settings, with the least recently updated group first. */
-  public record Snapshot(List<GroupRecord> groups, List<TopicSettings> topics) {
-    public static final Snapshot EMPTY = new Snapshot(List.of(), List.of());
+  /** The catalog's content, with the least recently updated group first. */
+  public record Snapshot(
+      List<GroupRecord> groups,
+      List<TopicSettings> topics,
+      @Since(Revision.V4) List<Connector> connectors) {
+    public static final Snapshot EMPTY = new Snapshot(List.of(), List.of(), List.of());
+
+    /** Returns the form that may be written to an object store or a backup. */
+    public Snapshot withoutCredentials() {
+      return new Snapshot(
+          groups, topics, connectors.stream().map(Connector::withoutSettings).toList());
+    }
   }
 
   /** Each group's offsets are in {@link #PARTITION_ORDER}. */
   private final LinkedHashMap<String, GroupRecord> groups = new LinkedHashMap<>();
 
   private final Map<String, TopicSettings> topics = new TreeMap<>();
+  private final ConnectorTable connectors;
   private long groupBytes;
   private Renumbering renumbering;
 
@@ -42,12 +60,18 @@ public final class Catalog {
 
   public Catalog(Snapshot snapshot, Renumbering renumbering) {
     this.renumbering = renumbering;
+    connectors = new ConnectorTable(snapshot.connectors(), new SinkGroupAccess());
     snapshot.groups().forEach(this::addGroup);
     snapshot.topics().forEach(settings -> topics.put(settings.topic(), settings));
   }
 
   public Snapshot createSnapshot() {
-    return new Snapshot(List.copyOf(groups.values()), List.copyOf(topics.values()));
+    return new Snapshot(
+        List.copyOf(groups.values()), List.copyOf(topics.values()), listConnectors());
+  }
+
+  public List<Connector> listConnectors() {
+    return connectors.listConnectors();
   }
 
   public Renumbering getRenumbering() {
@@ -60,7 +84,7 @@ public final class Catalog {
     for (GroupRecord group : groups.values()) {
       if (SinkGroups.isSinkGroup(group.id())) {
         for (CommittedOffset committed : group.offsets()) {
-          if (committed.metadata().equals(SinkGroups.REJECTION_MARKER)) {
+          if (SinkCursor.decode(committed).isRejected()) {
             descriptions.add(
                 "a sink of '%s' has stopped, since its target rejects record %d:%d"
                     .formatted(committed.topic(), committed.partition(), committed.offset()));
@@ -71,13 +95,16 @@ public final class Catalog {
     return descriptions;
   }
 
-  public Outcome apply(CatalogChange change) {
+  public Outcome apply(String clusterId, CatalogChange change) {
     return switch (change) {
       case CatalogChange.UpdateGroup update -> updateGroup(update);
       case CatalogChange.DeleteGroup(String groupId, long expectedRevision) -> {
         GroupRecord group = getGroup(groupId);
         if (group.exists() && group.revision() != expectedRevision) {
           yield CONFLICT;
+        }
+        if (connectors.hasRunningSink(groupId)) {
+          yield SINK_RUNS;
         }
         removeGroup(groupId);
         yield ACCEPTED;
@@ -92,6 +119,8 @@ public final class Catalog {
         renumbering = update.renumbering();
         yield ACCEPTED;
       }
+      case CatalogChange.ChangeConnector update ->
+          connectors.apply(clusterId, update.name(), update.change());
     };
   }
 
@@ -102,7 +131,8 @@ public final class Catalog {
       case CatalogQuery.ListGroups() ->
           new CatalogAnswer.Groups(groups.values().stream().map(Catalog::summarizeGroup).toList());
       case CatalogQuery.ListSettings() -> new CatalogAnswer.Settings(List.copyOf(topics.values()));
-      case CatalogQuery.ReadContent() -> new CatalogAnswer.Content(createSnapshot());
+      case CatalogQuery.ReadContent() ->
+          new CatalogAnswer.Content(createSnapshot().withoutCredentials());
       case CatalogQuery.FindUnreadOffsets(String topic, List<Integer> partitions, long nowMs) ->
           new CatalogAnswer.UnreadOffsets(
               partitions.stream()
@@ -134,7 +164,7 @@ public final class Catalog {
               .filter(other -> !other.id().equals(group.id()))
               .findFirst()
               .orElse(null);
-      if (oldest == null || oldest.isActive(update.timeMs())) {
+      if (oldest == null || isActive(oldest, update.timeMs())) {
         return FULL;
       }
       removeGroup(oldest.id());
@@ -154,7 +184,7 @@ public final class Catalog {
         continue; // The sink has resumed after a restore, and commits to a later group.
       }
       int index = Collections.binarySearch(group.offsets(), key, PARTITION_ORDER);
-      if (index >= 0 && group.isActive(nowMs)) {
+      if (index >= 0 && isActive(group, nowMs)) {
         lowest = Math.min(lowest, group.offsets().get(index).offset());
       } else if (group.isActive(nowMs) && isSubscribed(group, topic, -index - 1)) {
         return 0;
@@ -176,6 +206,10 @@ public final class Catalog {
             .anyMatch(offset -> offset.topic().equals(topic));
   }
 
+  private boolean isActive(GroupRecord group, long nowMs) {
+    return group.isActive(nowMs) || connectors.hasRunningSink(group.id());
+  }
+
   private GroupRecord getGroup(String groupId) {
     return groups.getOrDefault(groupId, GroupRecord.createAbsent(groupId));
   }
@@ -194,5 +228,31 @@ public final class Catalog {
     Generation generation = group.generation();
     return new CatalogAnswer.GroupSummary(
         group.id(), generation.protocolType(), generation.members().size());
+  }
+
+  private final class SinkGroupAccess implements ConnectorTable.Groups {
+    @Override
+    public GroupRecord getGroup(String groupId) {
+      return Catalog.this.getGroup(groupId);
+    }
+
+    @Override
+    public Outcome addOffsets(String groupId, long timeMs, List<CommittedOffset> offsets) {
+      GroupRecord group = getGroup(groupId);
+      return updateGroup(
+          new CatalogChange.UpdateGroup(
+              groupId,
+              group.revision(),
+              group.revision() + 1,
+              timeMs,
+              null,
+              offsets,
+              group.owner()));
+    }
+
+    @Override
+    public void removeGroup(String groupId) {
+      Catalog.this.removeGroup(groupId);
+    }
   }
 }

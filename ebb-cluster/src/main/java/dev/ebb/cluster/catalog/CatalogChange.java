@@ -50,4 +50,6 @@ public sealed interface CatalogChange {
 
   /** Stores which offsets the groups of a restored cluster must not commit. */
   record SetRenumbering(Renumbering renumbering) implements CatalogChange {}
+
+  record ChangeConnector(String name, ConnectorChange change) implements CatalogChange {}
 }

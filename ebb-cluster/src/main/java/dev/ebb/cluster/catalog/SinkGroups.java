@@ -2,6 +2,7 @@ package dev.ebb.cluster.catalog;
 
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -9,33 +10,44 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * The consumer groups of {@code ebb connect sink}. Each belongs to one cluster. A restored cluster
- * has those of its predecessors, whose offsets tell its own sink where to resume.
+ * The consumer groups of sinks, whose entries are {@link SinkCursor}s. They hold back retention,
+ * and get into backups. Each belongs to one cluster. A restored cluster has those of its
+ * predecessors, whose offsets tell its own sink where to resume.
  *
- * <p>Kafka holds a sink's true position, in offsets that a restore may renumber. So before each
- * transaction commits, the sink stores its start as the group's offsets, and its end as their
- * metadata. Wherever the sink stops, its position is one of the two, and a restore translates both.
+ * <p>A target holds a sink's true position, in offsets that a restore may renumber. So the restore
+ * stores the identity of each group's old offsets as the metadata of the new ones.
  */
 public final class SinkGroups {
   /** Ends the metadata of restored offsets if retention had deleted records after them. */
   public static final String LOSS_MARKER = " lost";
 
-  /** The metadata of an offset whose record the sink's target has rejected. */
-  public static final String REJECTION_MARKER = "rejected";
-
   private static final String PREFIX = "ebb-sink:";
-  private static final String PENDING_PREFIX = "pending=";
-  private static final Pattern PENDING_METADATA = Pattern.compile(PENDING_PREFIX + "(\\d{1,18})");
+  private static final String PENDING_PREFIX = "pending-";
+  private static final Pattern PENDING_METADATA = Pattern.compile("pending=(\\d{1,18})");
 
   private SinkGroups() {}
 
-  /** Returns the start of the id of each sink group that belongs to {@code clusterId}. */
-  public static String getIdPrefix(String clusterId) {
-    return PREFIX + clusterId + ":";
+  public static String getGroupId(String clusterId, String topic, String target) {
+    return PREFIX + clusterId + ":" + topic + ":" + target;
+  }
+
+  public static String getGroupId(String clusterId, ConnectorDefinition sink) {
+    return getGroupId(clusterId, sink.topic(), sink.target());
   }
 
   public static boolean isSinkGroup(String groupId) {
     return groupId.startsWith(PREFIX);
+  }
+
+  /** Returns the id of the cluster in which {@code groupId} is the group of the given sink. */
+  public static Optional<String> findClusterId(String groupId, String topic, String target) {
+    return isSinkGroup(groupId) && removeClusterId(groupId).equals(topic + ":" + target)
+        ? Optional.of(groupId.substring(PREFIX.length(), groupId.indexOf(':', PREFIX.length())))
+        : Optional.empty();
+  }
+
+  static boolean belongsToSink(String groupId, ConnectorDefinition sink) {
+    return findClusterId(groupId, sink.topic(), sink.target()).isPresent();
   }
 
   /** Returns the part of a sink group's id that it shares with its predecessors. */
@@ -44,28 +56,20 @@ public final class SinkGroups {
   }
 
   public static boolean belongsToOtherCluster(String groupId, String clusterId) {
-    return isSinkGroup(groupId) && !groupId.startsWith(getIdPrefix(clusterId));
+    return isSinkGroup(groupId) && !groupId.startsWith(PREFIX + clusterId + ":");
   }
 
-  /** Returns the metadata of an offset that the open transaction advances to {@code endOffset}. */
-  public static String formatPendingOffset(long endOffset) {
-    return PENDING_PREFIX + endOffset;
-  }
-
-  /** Returns nothing for an offset that a restore or an earlier release has stored. */
+  /** Returns the end of the open transaction, which a sink outside the cluster has stored. */
   public static OptionalLong findPendingOffset(CommittedOffset committed) {
-    if (committed.metadata().equals(REJECTION_MARKER)) {
-      return OptionalLong.of(committed.offset());
-    }
     Matcher matcher = PENDING_METADATA.matcher(committed.metadata());
     return matcher.matches()
         ? OptionalLong.of(Long.parseLong(matcher.group(1)))
         : OptionalLong.empty();
   }
 
-  /** Returns the group in which a restore stores the end of the last transaction of a sink. */
+  /** Returns the group in which a restore stores the {@link #findPendingOffset pending offsets}. */
   public static String getPendingGroupId(String groupId) {
-    return groupId.replaceFirst("^" + PREFIX, PREFIX + "pending-");
+    return groupId.replaceFirst("^" + PREFIX, PREFIX + PENDING_PREFIX);
   }
 
   /**

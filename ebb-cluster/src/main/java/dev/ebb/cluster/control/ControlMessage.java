@@ -6,6 +6,7 @@ import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.catalog.CatalogQuery;
+import dev.ebb.cluster.catalog.Connector;
 import dev.ebb.cluster.io.ClusterClock;
 import dev.ebb.cluster.io.Protocol;
 import dev.ebb.cluster.metadata.Candidate;
@@ -158,4 +159,10 @@ public sealed interface ControlMessage {
   record ClientActivity(List<Client> refreshingClients) implements ControlMessage {
     public record Client(String host, String id) {}
   }
+
+  /** Announces the running connectors to the workers. */
+  record Connectors(List<Connector> connectors) implements ControlMessage {}
+
+  /** Reports all connectors that a worker runs. It is repeated every second while there are any. */
+  record ConnectorReports(List<ConnectorReport> reports) implements ControlMessage {}
 }

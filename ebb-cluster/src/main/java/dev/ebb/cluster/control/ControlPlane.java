@@ -4,6 +4,7 @@ import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.catalog.CatalogAnswer;
 import dev.ebb.cluster.catalog.CatalogClient;
 import dev.ebb.cluster.catalog.CatalogQuery;
+import dev.ebb.cluster.catalog.Connector;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.metadata.Candidate;
 import dev.ebb.cluster.metadata.ClusterDescription;
@@ -79,6 +80,14 @@ public interface ControlPlane extends MetadataClient, CatalogClient {
   /** Sends {@code activity} to the leader, or discards it if there is none. */
   default void reportClientActivity(ControlMessage.ClientActivity activity) {}
 
+  /** Returns the running connectors, as of the leader's latest announcement. */
+  default List<Connector> getConnectors() {
+    return List.of();
+  }
+
+  /** Sends {@code reports} to the leader, or discards them if there is none. */
+  default void reportConnectors(List<ConnectorReport> reports) {}
+
   /** Sends {@code abort} to the leader, or discards it if there is none. */
   void reportAbort(ControlMessage.MigrationAborted abort);
 
@@ -102,6 +111,9 @@ public interface ControlPlane extends MetadataClient, CatalogClient {
 
     /** Reports that the deployment or the candidate may have changed. */
     default void onDeploymentChanged() {}
+
+    /** Reports that the running connectors may have changed. */
+    default void onConnectorsChanged() {}
 
     default void onMigrationRequested(ControlMessage.Migrate request) {}
 

@@ -7,6 +7,7 @@ import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.catalog.CatalogAnswer;
 import dev.ebb.cluster.catalog.CatalogChange;
 import dev.ebb.cluster.catalog.CatalogQuery;
+import dev.ebb.cluster.catalog.Connector;
 import dev.ebb.cluster.control.ControlMessage.DescribeLog;
 import dev.ebb.cluster.control.ControlMessage.DescribeTask;
 import dev.ebb.cluster.control.ControlMessage.Migrate;
@@ -67,6 +68,7 @@ public final class CoordinatorClient implements ControlPlane, AutoCloseable {
   private long nextRequestId;
   private @Nullable List<String> loadingTables;
   private ControlMessage.@Nullable ReadyStandbys readyStandbys;
+  private List<Connector> connectors = List.of();
   private @Nullable Member self;
   private @Nullable Deployment deployment;
   private @Nullable Candidate candidate;
@@ -264,6 +266,18 @@ public final class CoordinatorClient implements ControlPlane, AutoCloseable {
   }
 
   @Override
+  public List<Connector> getConnectors() {
+    return connectors;
+  }
+
+  @Override
+  public void reportConnectors(List<ConnectorReport> reports) {
+    if (leader.isLeaderResponsive()) {
+      leader.send(new ControlMessage.ConnectorReports(reports));
+    }
+  }
+
+  @Override
   public void reportClientActivity(ControlMessage.ClientActivity activity) {
     if (leader.isLeaderResponsive()) {
       leader.send(activity);
@@ -370,6 +384,10 @@ public final class CoordinatorClient implements ControlPlane, AutoCloseable {
           applyDeployment(change.deployment(), change.candidate());
       case Update update -> applyUpdate(update);
       case ControlMessage.LoadingTables(List<String> names) -> loadingTables = names;
+      case ControlMessage.Connectors announcement -> {
+        connectors = announcement.connectors();
+        notifyListeners(Listener::onConnectorsChanged);
+      }
       case ControlMessage.Allocated _ -> notifyListeners(Listener::onAllocated);
       case Migrate request -> notifyListeners(listener -> listener.onMigrationRequested(request));
       case ControlMessage.AssignStandbys assignment ->

@@ -28,7 +28,8 @@ class CatalogTest {
     update("group", 1, 2, 0, createOffset(0, 6));
 
     assertThat(update("group", 0, 1, 0, createOffset(0, 5)).isAccepted()).isFalse();
-    assertThat(catalog.apply(new CatalogChange.DeleteGroup("group", 1)).isAccepted()).isFalse();
+    assertThat(catalog.apply("cluster", new CatalogChange.DeleteGroup("group", 1)).isAccepted())
+        .isFalse();
     assertThat(getOffsets(catalog, "group")).containsExactly(createOffset(0, 6));
   }
 
@@ -56,6 +57,7 @@ class CatalogTest {
   void keepsAllOfAPartitionInWhichASubscribedGroupHasNoOffset() {
     var generation = new Generation(1, "consumer", "", List.of());
     catalog.apply(
+        "cluster",
         new CatalogChange.UpdateGroup(
             "group", 0, 1, 0, generation, List.of(createOffset(1, 5)), /* owner= */ null));
     assertThat(catalog.answer(new CatalogQuery.FindUnreadOffsets("topic", List.of(0, 1, 2), 0)))
@@ -83,6 +85,7 @@ class CatalogTest {
       long timeMs,
       CommittedOffset... offsets) {
     return catalog.apply(
+        "cluster",
         new CatalogChange.UpdateGroup(
             groupId,
             expectedRevision,

@@ -307,7 +307,10 @@ public final class HistoryVerifier implements AutoCloseable {
   private void uploadState(MetadataStore.@Nullable Stored previous) {
     var content =
         new MetadataStore.Content(
-            state.getPosition(), null, loop.getWallTimeMs(), state.createSnapshot());
+            state.getPosition(),
+            null,
+            loop.getWallTimeMs(),
+            state.createSnapshotWithoutCredentials());
     Set<NodeId> nodes = Set.copyOf(state.getMembership().listExpectedNodes());
     callStore(
         () -> store.replaceLatest(previous, content),

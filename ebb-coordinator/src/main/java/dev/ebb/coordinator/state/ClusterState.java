@@ -145,6 +145,15 @@ public final class ClusterState {
   }
 
   public byte[] createSnapshot() {
+    return encodeSnapshot(catalog.createSnapshot());
+  }
+
+  /** Like {@link #createSnapshot}, for a copy outside the coordinators' disks. */
+  public byte[] createSnapshotWithoutCredentials() {
+    return encodeSnapshot(catalog.createSnapshot().withoutCredentials());
+  }
+
+  private byte[] encodeSnapshot(Catalog.Snapshot catalogSnapshot) {
     return SNAPSHOT_CODEC.toByteArray(
         new Snapshot(
             version,
@@ -154,7 +163,7 @@ public final class ClusterState {
             membership.createSnapshot(),
             listLogs(),
             ownerships.createSnapshot(),
-            catalog.createSnapshot(),
+            catalogSnapshot,
             fixedWorkerCount,
             usage,
             rateHistory,
@@ -195,7 +204,7 @@ public final class ClusterState {
       case Command.DrainMember drain -> drainMember(drain.member(), drain.isStopping());
       case Command.CancelDrain cancel -> membership.uncordon(cancel.member());
       case Command.ChangeLog change -> changeLog(change.change());
-      case Command.ChangeCatalog change -> catalog.apply(change.change());
+      case Command.ChangeCatalog change -> catalog.apply(clusterId, change.change());
       case Command.AssignTask assign -> ownerships.assign(assign);
       case Command.TransferTask transfer -> ownerships.transfer(transfer);
       case Command.RetainTask retain -> ownerships.retain(retain);

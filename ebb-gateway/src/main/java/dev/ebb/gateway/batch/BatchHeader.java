@@ -64,6 +64,26 @@ public record BatchHeader(
         input.getInt());
   }
 
+  /**
+   * Returns the size of the first of {@code batches}, or of all if it declares an impossible one.
+   */
+  static int peekSize(Bytes batches) {
+    long declaredSize =
+        batches.length() < SIZE_BYTES
+            ? 0
+            : (long) batches.toByteBuffer().getInt(LENGTH_POSITION) + LEADER_EPOCH_POSITION;
+    return declaredSize >= SIZE_BYTES && declaredSize <= batches.length()
+        ? (int) declaredSize
+        : batches.length();
+  }
+
+  /** Turns the batch of a transaction into an ordinary one, whose checksum must be renewed. */
+  static void clearTransactionalFlags(ByteBuffer batch) {
+    batch.putShort(
+        ATTRIBUTES_POSITION,
+        (short) (batch.getShort(ATTRIBUTES_POSITION) & ~TRANSACTIONAL_AND_CONTROL_FLAGS));
+  }
+
   /** Returns the record count of a batch that may be malformed, and at least 1. */
   public static int peekRecordCount(@Nullable BaseRecords records) {
     return records instanceof MemoryRecords batch && batch.sizeInBytes() >= SIZE_BYTES

@@ -25,6 +25,7 @@ public final class BatchRenumberer {
   public ByteBuffer copyBatch(Bytes batch) {
     var copy = ByteBuffer.wrap(batch.toByteArray());
     copy.position(PRODUCER_ID_OFFSET).putLong(PRODUCER_ID).putShort((short) 0).putInt(nextSequence);
+    BatchHeader.clearTransactionalFlags(copy);
     copy.putInt(CHECKSUM_OFFSET, BatchHeader.computeChecksum(Bytes.wrap(copy.array())));
     nextSequence += BatchHeader.parse(batch).recordCount();
     return copy.rewind();

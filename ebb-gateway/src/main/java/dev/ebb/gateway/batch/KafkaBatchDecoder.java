@@ -3,6 +3,7 @@ package dev.ebb.gateway.batch;
 import dev.ebb.api.Message;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.worker.topic.BatchDecoder;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -16,7 +17,26 @@ public final class KafkaBatchDecoder implements BatchDecoder {
 
   @Override
   public List<Message> decodeBatch(Bytes payload) {
-    return decode(BatchHeader.parse(payload), payload).messages();
+    return ConcatenatedList.concatenate(
+        splitBatches(payload).stream().map(batch -> decode(batch).messages()).toList());
+  }
+
+  /** Returns the batches in {@code payload}. That of a source connector may have several. */
+  public static List<Bytes> splitBatches(Bytes payload) {
+    var batches = new ArrayList<Bytes>(1);
+    int end = payload.offset() + payload.length();
+    int start = payload.offset();
+    do {
+      var remainder = new Bytes(payload.array(), start, end - start);
+      batches.add(new Bytes(payload.array(), start, BatchHeader.peekSize(remainder)));
+      start += batches.getLast().length();
+    } while (start < end);
+    return batches;
+  }
+
+  /** Decodes exactly one batch. */
+  public DecodedBatch decode(Bytes batch) {
+    return decode(BatchHeader.parse(batch), batch);
   }
 
   DecodedBatch decode(BatchHeader header, Bytes payload) {

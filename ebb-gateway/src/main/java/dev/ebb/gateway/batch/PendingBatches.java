@@ -39,8 +39,10 @@ public final class PendingBatches implements BatchDecoder {
 
   @Override
   public TimestampRange peekTimestamps(Bytes payload) {
-    BatchHeader header = BatchHeader.parse(payload);
-    return new TimestampRange(header.baseTimestampMs(), header.maxTimestampMs());
+    List<Bytes> batches = KafkaBatchDecoder.splitBatches(payload);
+    return new TimestampRange(
+        BatchHeader.parse(batches.getFirst()).baseTimestampMs(),
+        BatchHeader.parse(batches.getLast()).maxTimestampMs());
   }
 
   /** Reserves {@link DecodedBatch#getLargeBytes}, unless processing them could exhaust the heap. */

@@ -16,6 +16,7 @@ final class RecordParser {
   private final BatchHeader header;
   private final byte[] array;
   private final int limit;
+  private final int sizeBytes;
   private int position;
   private int remainingHeaderCount = Limits.MAX_HEADERS_PER_BATCH;
 
@@ -23,6 +24,7 @@ final class RecordParser {
     this.header = header;
     this.array = records.array();
     this.position = records.offset();
+    sizeBytes = records.length();
     this.limit = records.offset() + records.length();
   }
 
@@ -42,11 +44,11 @@ final class RecordParser {
   }
 
   /**
-   * Returns the memory that the records take once they are read, with the array that they refer to.
+   * Returns the memory that the records take once they are read, with the bytes that they refer to.
    */
   long estimateHeapBytes() {
     int objectCount = header.recordCount() + Limits.MAX_HEADERS_PER_BATCH - remainingHeaderCount;
-    return array.length + (long) objectCount * HEAP_BYTES_PER_RECORD_OR_HEADER;
+    return sizeBytes + (long) objectCount * HEAP_BYTES_PER_RECORD_OR_HEADER;
   }
 
   private void parseRecord(RecordList messages, int index) {

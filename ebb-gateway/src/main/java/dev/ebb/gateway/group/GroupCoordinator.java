@@ -1,6 +1,7 @@
 package dev.ebb.gateway.group;
 
 import dev.ebb.cluster.NodeId;
+import dev.ebb.cluster.catalog.Catalog;
 import dev.ebb.cluster.catalog.CatalogAnswer;
 import dev.ebb.cluster.catalog.CatalogChange;
 import dev.ebb.cluster.catalog.CommittedOffset;
@@ -141,7 +142,11 @@ public final class GroupCoordinator {
         service
             .getCatalog()
             .changeCatalog(new CatalogChange.DeleteGroup(stored.id(), stored.revision())),
-        outcome -> callback.accept(outcome.isAccepted() ? Errors.NONE : Errors.NOT_COORDINATOR));
+        outcome -> {
+          Errors refusal =
+              outcome.equals(Catalog.SINK_RUNS) ? Errors.NON_EMPTY_GROUP : Errors.NOT_COORDINATOR;
+          callback.accept(outcome.isAccepted() ? Errors.NONE : refusal);
+        });
   }
 
   private boolean checkReadable(String groupId, Consumer<Errors> onError) {

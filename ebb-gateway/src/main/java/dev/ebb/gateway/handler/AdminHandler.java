@@ -9,6 +9,7 @@ import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.gateway.group.Group;
 import dev.ebb.gateway.group.GroupCoordinator;
 import dev.ebb.worker.topic.TopicService.TopicDescriptor;
+import java.net.URI;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -38,19 +39,26 @@ import org.apache.kafka.common.message.ListGroupsResponseData;
 import org.apache.kafka.common.message.ListGroupsResponseData.ListedGroup;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.DescribeConfigsResponse;
+import org.jspecify.annotations.Nullable;
 
 /** Serves admin clients, such as {@code kafka-consumer-groups}. */
 public final class AdminHandler {
+  /** The broker setting that has the URL of the node's HTTP port. */
+  public static final String ADMIN_URL_CONFIG = "ebb.admin.url";
+
   private final EventLoop loop;
   private final CatalogClient catalog;
   private final GroupCoordinator coordinator;
   private final TopicDirectory directory;
+  private final @Nullable URI adminUrl;
 
   public AdminHandler(
       EventLoop loop,
       CatalogClient catalog,
       GroupCoordinator coordinator,
-      TopicDirectory directory) {
+      TopicDirectory directory,
+      @Nullable URI adminUrl) {
+    this.adminUrl = adminUrl;
     this.loop = loop;
     this.catalog = catalog;
     this.coordinator = coordinator;
@@ -130,7 +138,10 @@ public final class AdminHandler {
     exchange.sendResponse(response);
   }
 
-  /** Reports an output topic's retention under Kafka's names. Brokers have no settings. */
+  /**
+   * Reports an output topic's retention under Kafka's names. A broker has only the {@link
+   * #ADMIN_URL_CONFIG}.
+   */
   public void handleDescribeConfigs(DescribeConfigsRequestData request, Exchange exchange) {
     exchange.sendResponse(
         new DescribeConfigsResponseData()
@@ -143,6 +154,16 @@ public final class AdminHandler {
             .setResourceType(resource.resourceType())
             .setResourceName(resource.resourceName())
             .setErrorMessage(null);
+    if (resource.resourceType() == ConfigResource.Type.BROKER.id() && adminUrl != null) {
+      return result.setConfigs(
+          List.of(
+              new DescribeConfigsResourceResult()
+                  .setName(ADMIN_URL_CONFIG)
+                  .setValue(adminUrl.toString())
+                  .setReadOnly(true)
+                  .setConfigSource(DescribeConfigsResponse.ConfigSource.STATIC_BROKER_CONFIG.id())
+                  .setConfigType(DescribeConfigsResponse.ConfigType.STRING.id())));
+    }
     if (resource.resourceType() != ConfigResource.Type.TOPIC.id()) {
       return result;
     }

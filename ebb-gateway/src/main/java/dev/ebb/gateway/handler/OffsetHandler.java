@@ -46,9 +46,8 @@ public final class OffsetHandler {
     var offsets = new ArrayList<CommittedOffset>();
     var validPartitions = new ArrayList<OffsetCommitResponsePartition>();
     var validator = new ReadValidator();
-    // A sink that outlives its cluster would replace the restored offsets with its own.
-    boolean isForeignSink =
-        SinkGroups.belongsToOtherCluster(request.groupId(), directory.getClusterId());
+    // A sink's group names the writers of its partitions, or has a restored cluster's offsets.
+    boolean isSinkGroup = SinkGroups.isSinkGroup(request.groupId());
     for (OffsetCommitRequestTopic requested : request.topics()) {
       TopicDescriptor topic = directory.findTopic(requested.name());
       var topicResponse = new OffsetCommitResponseTopic().setName(requested.name());
@@ -62,7 +61,7 @@ public final class OffsetHandler {
                 : validator.checkPartition(topic, index);
         if (metadata.length() > MAX_METADATA_LENGTH) {
           error = Errors.OFFSET_METADATA_TOO_LARGE;
-        } else if (isForeignSink) {
+        } else if (isSinkGroup) {
           error = Errors.INVALID_GROUP_ID;
         }
         var partition =
@@ -80,7 +79,7 @@ public final class OffsetHandler {
           validPartitions.forEach(partition -> partition.setErrorCode(error.code()));
           exchange.sendResponse(response);
         };
-    if (isForeignSink) {
+    if (isSinkGroup) {
       exchange.sendResponse(response);
       return;
     }

@@ -10,7 +10,6 @@ import dev.ebb.gateway.Limits;
 import dev.ebb.gateway.MemoryBudget;
 import dev.ebb.gateway.batch.PendingBatches;
 import dev.ebb.gateway.handler.RemotePartitions;
-import dev.ebb.worker.topic.BatchDecoder;
 import dev.ebb.worker.topic.TopicService;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -21,6 +20,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
+import java.net.URI;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -59,6 +59,7 @@ public final class KafkaGateway implements AutoCloseable {
   private final Cancellable timeoutCheck;
   private final Cancellable isolationCheck;
   private volatile @Nullable SocketAddress onlyClient;
+  private volatile @Nullable URI adminUrl;
   private BooleanSupplier isIsolated = () -> false;
   private @Nullable Function<Channel, ClientConnection> connectionFactory;
 
@@ -115,8 +116,13 @@ public final class KafkaGateway implements AutoCloseable {
   /**
    * Returns the decoder for the worker on this gateway's loop. It reuses the gateway's decoding.
    */
-  public BatchDecoder getBatchDecoder() {
+  public PendingBatches getBatchDecoder() {
     return pendingBatches;
+  }
+
+  /** Lets clients find the node's HTTP port. Call it before {@link #serve}. */
+  public void advertiseAdminUrl(URI url) {
+    adminUrl = url;
   }
 
   /**
@@ -134,7 +140,8 @@ public final class KafkaGateway implements AutoCloseable {
           // A new budget, because the previous worker may never complete its requests.
           var budget = new MemoryBudget(this::closeSlowestReader);
           var parser =
-              new RequestParser(loop, service, localNode, budget, pendingBatches, remotePartitions);
+              new RequestParser(
+                  loop, service, localNode, budget, pendingBatches, remotePartitions, adminUrl);
           connectionFactory =
               channel ->
                   new ClientConnection(

@@ -23,6 +23,7 @@ import dev.ebb.gateway.handler.ProduceHandler;
 import dev.ebb.gateway.handler.RemotePartitions;
 import dev.ebb.gateway.handler.TopicDirectory;
 import dev.ebb.worker.topic.TopicService;
+import java.net.URI;
 import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.TreeMap;
@@ -52,6 +53,7 @@ import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.requests.RequestHeader;
+import org.jspecify.annotations.Nullable;
 
 /** Parses requests, and binds each to the handler of its API. */
 final class RequestParser {
@@ -64,7 +66,8 @@ final class RequestParser {
       NodeId localNode,
       MemoryBudget budget,
       PendingBatches pendingBatches,
-      RemotePartitions remotePartitions) {
+      RemotePartitions remotePartitions,
+      @Nullable URI adminUrl) {
     var directory = new TopicDirectory(loop, service, localNode);
     var outputs = new ForwardingOutputReader(service, remotePartitions, directory);
     var metadata = new MetadataHandler(service, directory);
@@ -118,7 +121,7 @@ final class RequestParser {
         FindCoordinatorRequestData::new,
         findCoordinator::handleRequest);
     addGroupApis(new MembershipHandler(loop, groups), new OffsetHandler(groups, directory));
-    addAdminApis(new AdminHandler(loop, service.getCatalog(), groups, directory));
+    addAdminApis(new AdminHandler(loop, service.getCatalog(), groups, directory, adminUrl));
   }
 
   /**

@@ -1,8 +1,6 @@
 package dev.ebb.gateway.rpc;
 
-import dev.ebb.api.Message;
 import dev.ebb.api.codec.Bytes;
-import dev.ebb.gateway.batch.BatchEncoder;
 import dev.ebb.gateway.rpc.RpcException.Kind;
 import dev.ebb.gateway.rpc.RpcMessage.Body;
 import dev.ebb.runtime.eventtime.SourceReport;
@@ -12,19 +10,19 @@ import dev.ebb.worker.topic.RecordFingerprint;
 import dev.ebb.worker.topic.SourceBatch;
 import dev.ebb.worker.topic.SourcePayload;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Copies an outside log, such as a Kafka partition, into one input partition. The task stores the
- * log's offset with each batch, so a writer that restarts, or runs twice, repeats no record.
+ * Reads and writes what a source stores in an input partition. A source is a producer whose batches
+ * have its position as their fingerprint, so the task keeps both together.
  */
 public final class SourceWriter {
-  public static final int MAX_BATCH_BYTES = 4 << 20;
   public static final long NO_OFFSET = -1;
-
   private static final String OPERATOR_SOURCE_NAME = "operator";
 
   /**
@@ -48,27 +46,43 @@ public final class SourceWriter {
   private final RpcMessage.Topic topic;
   private final int partition;
   private final long producerId;
-  private final String upstreamTopic;
-  private final int upstreamPartition;
 
-  /** Creates a writer of the log with the unique {@code sourceName}. */
+  /** Creates a writer for the log with the unique {@code sourceName}. */
   public SourceWriter(
-      TopicClient client,
-      RpcMessage.Topic topic,
-      String sourceName,
-      String upstreamTopic,
-      int upstreamPartition) {
+      TopicClient client, RpcMessage.Topic topic, String sourceName, int upstreamPartition) {
     this.client = client;
     this.topic = topic;
-    this.upstreamTopic = upstreamTopic;
-    this.upstreamPartition = upstreamPartition;
     partition = upstreamPartition % topic.partitions().size();
-    UUID hash = UUID.nameUUIDFromBytes(sourceName.getBytes(StandardCharsets.UTF_8));
-    producerId = Long.MIN_VALUE + (hash.getLeastSignificantBits() & (Long.MAX_VALUE >> 1));
+    producerId = computeProducerId(sourceName);
   }
 
-  public Position readStoredPosition() {
-    ProduceResult.Position position = readPosition();
+  public static long computeProducerId(String sourceName) {
+    UUID hash = UUID.nameUUIDFromBytes(sourceName.getBytes(StandardCharsets.UTF_8));
+    return Long.MIN_VALUE + (hash.getLeastSignificantBits() & (Long.MAX_VALUE >> 1));
+  }
+
+  /** Returns the batch that a task answers with a {@link ProduceResult.Position}. */
+  public static ProducerBatch createQuery(long producerId) {
+    return new ProducerBatch(producerId, 0, 0, 0, 0, Bytes.EMPTY);
+  }
+
+  /** Returns the batch that delivers {@code content}, and moves the source to {@code end}. */
+  public static ProducerBatch createBatch(
+      long producerId, int sequence, Position end, int recordCount, SourcePayload content) {
+    return new ProducerBatch(
+        producerId,
+        0,
+        sequence,
+        Math.max(1, recordCount),
+        end.offset,
+        content.encode(),
+        /* sessionId= */ 0,
+        end.lastRecord == null
+            ? RecordFingerprint.NONE
+            : new RecordFingerprint(end.lastRecord.location, end.lastRecord.checksum));
+  }
+
+  public static Position toPosition(ProduceResult.Position position) {
     RecordFingerprint last = position.lastRecord();
     return new Position(
         position.equals(new ProduceResult.Position(0, 0)) ? NO_OFFSET : position.lastFingerprint(),
@@ -77,44 +91,14 @@ public final class SourceWriter {
             : new RecordTag(last.timestampMs(), last.checksum()));
   }
 
-  /**
-   * Appends {@code messages} if the source is at {@code startOffset}, and returns its offset then:
-   * that of {@code end} after a success. Without messages, it only stores {@code end}. {@link
-   * SourceReport} describes {@code caughtUpTimeMs} and {@code lagRecords}.
-   *
-   * @throws RpcException if it is unknown whether they were appended, in which case a retry is safe
-   */
-  public long appendRecords(
-      long startOffset,
-      Position end,
-      List<Message> messages,
-      long caughtUpTimeMs,
-      long lagRecords) {
-    int sizeBytes = messages.stream().mapToInt(BatchEncoder::estimateSize).sum();
-    if (sizeBytes > MAX_BATCH_BYTES) {
-      throw new RpcException(
-          Kind.INVALID,
-          "the records from offset " + startOffset + " exceed " + MAX_BATCH_BYTES + " bytes");
-    }
-    long maxTimestampMs = messages.stream().mapToLong(Message::timestampMs).reduce(0, Math::max);
-    var report =
-        new SourceReport(
-            producerId,
-            upstreamTopic,
-            upstreamPartition,
-            caughtUpTimeMs,
-            lagRecords,
-            maxTimestampMs,
-            /* isRetired= */ false);
-    Bytes records =
-        messages.isEmpty() ? Bytes.EMPTY : BatchEncoder.encodePayload(messages, sizeBytes);
-    return appendBatch(startOffset, end, messages.size(), new SourceBatch(report, records));
+  public Position readStoredPosition() {
+    return toPosition(readPosition());
   }
 
   /** Stores an offset for a source that has no records, and for which nothing waits. */
   public void storeOffset(long offset) {
-    var content = new SourceBatch(SourceReport.createRetirement(producerId), Bytes.EMPTY);
-    appendUnconditionally(offset, content);
+    appendPayloads(
+        offset, List.of(new SourceBatch(SourceReport.createRetirement(producerId), Bytes.EMPTY)));
   }
 
   /**
@@ -141,45 +125,36 @@ public final class SourceWriter {
   /** Logs an operator's {@code command} in the task of a partition. A retry may log it again. */
   public static void appendCommand(
       TopicClient client, RpcMessage.Topic topic, int partition, SourcePayload command) {
-    var operator = new SourceWriter(client, topic, OPERATOR_SOURCE_NAME, "", partition);
-    // A random offset tells this command from a concurrent one.
-    operator.appendUnconditionally(
-        ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE), command);
+    appendCommands(client, topic, partition, List.of(command));
   }
 
-  private void appendUnconditionally(long endOffset, SourcePayload content) {
-    long offset = Math.max(0, readStoredPosition().offset);
-    if (appendBatch(offset, new Position(endOffset, null), 0, content) != endOffset) {
-      throw new RpcException(Kind.UNAVAILABLE, "another command came first: repeat the request");
-    }
+  /** Like {@link #appendCommand}, for several that share a commit. */
+  public static void appendCommands(
+      TopicClient client, RpcMessage.Topic topic, int partition, List<SourcePayload> commands) {
+    // A random offset tells these commands from concurrent ones.
+    new SourceWriter(client, topic, OPERATOR_SOURCE_NAME, partition)
+        .appendPayloads(ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE), commands);
   }
 
-  private long appendBatch(long startOffset, Position end, int recordCount, SourcePayload content) {
-    ProduceResult.Position position = readPosition();
-    if (position.lastFingerprint() != startOffset) {
-      return position.lastFingerprint();
+  private void appendPayloads(long endOffset, List<SourcePayload> payloads) {
+    int sequence = readPosition().nextSequence();
+    var answers = new ArrayList<CompletableFuture<Body>>();
+    for (SourcePayload payload : payloads) {
+      ProducerBatch batch =
+          createBatch(producerId, sequence, new Position(endOffset, null), 0, payload);
+      answers.add(sendBatch(batch));
+      sequence = batch.getEndSequence();
     }
-    // The sequence makes it a compare-and-set, and the fingerprint stores the offset.
-    var batch =
-        new ProducerBatch(
-            producerId,
-            0,
-            position.nextSequence(),
-            Math.max(1, recordCount),
-            end.offset,
-            content.encode(),
-            /* sessionId= */ 0,
-            end.lastRecord == null
-                ? RecordFingerprint.NONE
-                : new RecordFingerprint(end.lastRecord.location, end.lastRecord.checksum));
-    return sendBatch(batch) instanceof ProduceResult.Acknowledged(long baseOffset)
-            && baseOffset >= 0
-        ? end.offset
-        : readPosition().lastFingerprint();
+    for (CompletableFuture<Body> answer : answers) {
+      if (!(awaitResult(answer) instanceof ProduceResult.Acknowledged(long baseOffset)
+          && baseOffset >= 0)) {
+        throw new RpcException(Kind.UNAVAILABLE, "another command came first: repeat the request");
+      }
+    }
   }
 
   private ProduceResult.Position readPosition() {
-    if (sendBatch(new ProducerBatch(producerId, 0, 0, 0, 0, Bytes.EMPTY))
+    if (awaitResult(sendBatch(createQuery(producerId)))
         instanceof ProduceResult.Position position) {
       return position;
     }
@@ -187,12 +162,12 @@ public final class SourceWriter {
         Kind.CONFLICT, "partition " + partition + " has too many sources for another one");
   }
 
-  private ProduceResult sendBatch(ProducerBatch batch) {
-    Body answer =
-        client
-            .send(topic, partition, new RpcMessage.Produce(topic.getName(), partition, batch))
-            .join();
-    ProduceResult result = TopicWriter.readResult(answer);
+  private CompletableFuture<Body> sendBatch(ProducerBatch batch) {
+    return client.send(topic, partition, new RpcMessage.Produce(topic.getName(), partition, batch));
+  }
+
+  private ProduceResult awaitResult(CompletableFuture<Body> answer) {
+    ProduceResult result = TopicWriter.readResult(answer.join());
     if (result instanceof ProduceResult.NotLeader
         || result instanceof ProduceResult.Refused
         || result instanceof ProduceResult.AfterGap) {

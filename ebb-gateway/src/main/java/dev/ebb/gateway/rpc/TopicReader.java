@@ -7,6 +7,7 @@ import dev.ebb.gateway.rpc.RpcMessage.Body;
 import dev.ebb.worker.topic.FetchResult;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -87,6 +88,22 @@ public final class TopicReader {
         IntStream.range(0, offsets.size())
             .allMatch(each -> offsets.get(each) >= endOffsets.getOrDefault(each, Long.MAX_VALUE));
     return new Page(records, sizeBytes, offsets, isAtEnd, hasSkippedRecords);
+  }
+
+  /** Returns the offset of each partition's oldest record. */
+  public static List<Long> listStartOffsets(TopicClient client, RpcMessage.Topic topic) {
+    var reader =
+        new TopicReader(
+            client, topic, Collections.nCopies(topic.partitions().size(), EARLIEST_OFFSET));
+    reader.queryPartitions();
+    if (reader.offsets.contains(EARLIEST_OFFSET)) {
+      client.prepareRetry();
+      throw new RpcException(
+          Kind.UNAVAILABLE,
+          "partition %d is moving or recovering"
+              .formatted(reader.offsets.indexOf(EARLIEST_OFFSET)));
+    }
+    return reader.offsets;
   }
 
   private void findEndOffsets() {

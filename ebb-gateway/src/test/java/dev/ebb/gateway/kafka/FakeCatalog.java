@@ -48,7 +48,8 @@ final class FakeCatalog implements CatalogClient {
   @Override
   public CompletableFuture<Outcome> changeCatalog(CatalogChange change) {
     return CompletableFuture.supplyAsync(
-        () -> catalog.apply(change), areChangesDelayed ? delayedChanges::add : this::runOnLeader);
+        () -> catalog.apply("cluster", change),
+        areChangesDelayed ? delayedChanges::add : this::runOnLeader);
   }
 
   private void runOnLeader(Runnable request) {

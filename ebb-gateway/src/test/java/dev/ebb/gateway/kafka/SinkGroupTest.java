@@ -8,9 +8,10 @@ import java.util.Set;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class SinkGroupTest {
@@ -20,18 +21,10 @@ class SinkGroupTest {
 
   @RegisterExtension final FakeCluster cluster = new FakeCluster();
 
-  @Test
-  void storesTheOffsetsOfItsOwnSink() {
-    try (var consumer = cluster.createConsumer(Map.of("group.id", "ebb-sink:test-cluster:a:b"))) {
-      consumer.commitSync(OFFSETS);
-
-      assertThat(consumer.committed(Set.of(PARTITION))).isEqualTo(OFFSETS);
-    }
-  }
-
-  @Test
-  void refusesTheOffsetsOfAnotherClustersSink() {
-    try (var consumer = cluster.createConsumer(Map.of("group.id", "ebb-sink:earlier:a:b"))) {
+  @ParameterizedTest
+  @ValueSource(strings = {"ebb-sink:test-cluster:a:b", "ebb-sink:earlier:a:b"})
+  void refusesAClientsCommitToTheGroupOfASink(String groupId) {
+    try (var consumer = cluster.createConsumer(Map.of("group.id", groupId))) {
       assertThatThrownBy(() -> consumer.commitSync(OFFSETS)).isInstanceOf(KafkaException.class);
 
       assertThat(consumer.committed(Set.of(PARTITION)).get(PARTITION)).isNull();

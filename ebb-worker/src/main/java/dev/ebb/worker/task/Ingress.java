@@ -237,8 +237,7 @@ final class Ingress {
 
   private void measureBatch(Input.Produced input) {
     ProducerBatch batch = input.batch();
-    SourcePayload source = SourcePayload.decode(batch);
-    Bytes records = source == null ? batch.payload() : source.records();
+    Bytes records = SourcePayload.readRecords(batch);
     if (records.length() > 0) {
       admittedRecords += batch.recordCount();
       TimestampRange timestamps = services.batchDecoder().peekTimestamps(records);

@@ -28,6 +28,12 @@ public sealed interface SourcePayload permits SourceBatch, RedriveBatch, Discard
         : null;
   }
 
+  /** Returns the records of {@code batch} for the input topic, whoever has sent it. */
+  static Bytes readRecords(ProducerBatch batch) {
+    SourcePayload source = decode(batch);
+    return source == null ? batch.payload() : source.records();
+  }
+
   default Bytes encode() {
     return Bytes.wrap(CODEC.toByteArray(this));
   }

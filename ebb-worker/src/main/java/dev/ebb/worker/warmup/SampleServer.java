@@ -8,6 +8,7 @@ import dev.ebb.worker.format.Input;
 import dev.ebb.worker.ownership.TaskTable;
 import dev.ebb.worker.task.Task;
 import dev.ebb.worker.task.WarmUp;
+import dev.ebb.worker.topic.SourcePayload;
 import java.util.ArrayList;
 
 /** Answers a new worker's requests for recent inputs. */
@@ -25,9 +26,12 @@ record SampleServer(TaskTable table) implements Receiver<SampleMessage> {
     var batches = new ArrayList<Bytes>();
     int recordCount = 0;
     for (Input input : sample.block().inputs()) {
-      if (input instanceof Input.Produced && recordCount < MAX_RECORD_COUNT) {
-        batches.add(input.payload());
-        recordCount += input.recordCount();
+      if (input instanceof Input.Produced produced && recordCount < MAX_RECORD_COUNT) {
+        Bytes records = SourcePayload.readRecords(produced.batch());
+        if (records.length() > 0) {
+          batches.add(records);
+          recordCount += input.recordCount();
+        }
       }
     }
     connection.send(new SampleMessage.Response(sample.block().number(), recordCount, batches));

@@ -1,0 +1,36 @@
+package dev.ebb.api.sink;
+
+import java.io.IOException;
+import java.util.Map;
+import java.util.SequencedMap;
+
+/**
+ * A sink whose target stores each write and its offsets atomically, so that each record takes
+ * effect exactly once. A worker has one writer for all its partitions, and replaces it after a
+ * failure.
+ *
+ * <p>A paused worker can still write after its partitions have moved. So either {@link
+ * #fenceWriter} must stop it, or a write must fail unless the target has each {@link
+ * SinkBatch#storedOffset}.
+ */
+public interface TransactionalSink extends Sink {
+  /**
+   * What the sink of one cluster has committed.
+   *
+   * @param offsets the next offset by partition; 0 for an absent one
+   * @param hasAdvanced false while it has only its {@link #storeStartOffsets start offsets}
+   */
+  record Position(Map<Integer, Long> offsets, boolean hasAdvanced) {}
+
+  /**
+   * Returns the positions for this topic and target by cluster id, with the latest writer's last.
+   * Those of other clusters tell where to resume after a restore.
+   */
+  SequencedMap<String, Position> readPositions() throws IOException, InterruptedException;
+
+  /** Stores the first position of this cluster, unless the target has one. */
+  void storeStartOffsets(Map<Integer, Long> offsets) throws IOException, InterruptedException;
+
+  /** Returns once the writer with {@code writerId}, on any worker, can commit nothing further. */
+  default void fenceWriter(String writerId) throws IOException, InterruptedException {}
+}

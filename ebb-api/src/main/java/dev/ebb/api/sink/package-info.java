@@ -1,0 +1,5 @@
+/** The interface of sinks, which copy an output topic to another system. See docs/connectors.md. */
+@NullMarked
+package dev.ebb.api.sink;
+
+import org.jspecify.annotations.NullMarked;

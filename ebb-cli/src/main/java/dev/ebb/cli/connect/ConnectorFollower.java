@@ -1,0 +1,106 @@
+package dev.ebb.cli.connect;
+
+import dev.ebb.cli.options.Failures;
+import dev.ebb.cluster.catalog.ConnectorChange;
+import dev.ebb.cluster.catalog.ConnectorDefinition;
+import dev.ebb.cluster.system.ConfigurationException;
+import dev.ebb.coordinator.ConnectorStatus;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Starts a connector, and follows it until it runs or, unless it is detached, until it ends. */
+final class ConnectorFollower {
+
+  private static final Duration RELEASE_TIMEOUT = Duration.ofSeconds(10);
+
+  private final ConnectorClient client;
+  private final ConnectorDefinition definition;
+  private final List<byte[]> plugins;
+  private @Nullable String printedError;
+  private volatile boolean isReleased;
+
+  ConnectorFollower(ConnectorClient client, ConnectorDefinition definition, List<byte[]> plugins) {
+    this.client = client;
+    this.definition = definition;
+    this.plugins = plugins;
+  }
+
+  /** Returns the exit code, or throws the connector's failure. */
+  int runConnector() throws IOException, InterruptedException {
+    startConnector();
+    if (!definition.isDetached()) {
+      Runtime.getRuntime().addShutdownHook(new Thread(this::releaseConnector));
+    }
+    String clusterId = client.renewLease(definition).clusterId();
+    while (true) {
+      ConnectorStatus.Lease lease = client.stayAttached(definition);
+      if (!definition.isSource() && !lease.clusterId().equals(clusterId)) {
+        throw new IOException(
+            "cluster %s has replaced cluster %s, as after a restore; start the sink again"
+                .formatted(lease.clusterId(), clusterId));
+      }
+      ConnectorStatus status = lease.connector();
+      if (status == null
+          ? lease.clusterId().equals(clusterId)
+          : hasEnded(status, lease.isReplaced())) {
+        return 0;
+      }
+      if (status == null || status.state().equals("released")) {
+        startConnector();
+      }
+      clusterId = lease.clusterId();
+    }
+  }
+
+  /**
+   * Returns whether the command has nothing left to do. A replaced source's waits to take over
+   * again.
+   */
+  private boolean hasEnded(ConnectorStatus status, boolean isReplaced)
+      throws IOException, InterruptedException {
+
+    if (isReplaced && (!definition.isSource() || definition.isDetached())) {
+      throw new IOException("another command has taken over the connector " + status.name());
+    }
+    if (status.hasFailed() && !isReplaced) {
+      if (definition.isDetached()) {
+        client.changeConnector(definition.name(), new ConnectorChange.Stop());
+      }
+      String error = String.valueOf(status.error());
+      if (status.state().equals("refused")) {
+        throw new ConfigurationException(error);
+      }
+      throw new IOException(error);
+    }
+    if (status.error() != null && !status.error().equals(printedError)) {
+      System.err.println(Failures.MESSAGE_PREFIX + status.error() + "; retrying");
+    }
+    printedError = status.error();
+    boolean hasEnded =
+        status.state().equals("stopped")
+            || (status.isDetached() && status.state().equals("running"));
+    if (hasEnded) {
+      System.out.printf("connector %s is %s%n", status.name(), status.state());
+    }
+    return hasEnded;
+  }
+
+  private void startConnector() throws IOException, InterruptedException {
+    if (!isReleased) {
+      client.startConnector(definition, plugins);
+    }
+  }
+
+  /** Waits until the workers have stored a sink's last offsets, which a backup may need next. */
+  private void releaseConnector() {
+    isReleased = true;
+    try {
+      client.releaseConnector(definition, RELEASE_TIMEOUT);
+      client.waitWhileInState(definition.name(), "stopping", RELEASE_TIMEOUT);
+    } catch (IOException | InterruptedException _) {
+      // The lease expires.
+    }
+  }
+}

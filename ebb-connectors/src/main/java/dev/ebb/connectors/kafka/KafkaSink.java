@@ -1,0 +1,121 @@
+package dev.ebb.connectors.kafka;
+
+import dev.ebb.api.sink.SinkContext;
+import dev.ebb.api.sink.SinkWriter;
+import dev.ebb.api.sink.TransactionalSink;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.SequencedMap;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+
+/**
+ * Copies into a Kafka topic. A writer's transactional id is the sink's id with the writer's. The
+ * sink's id alone serves to store the start offsets, and earlier releases used it for all writes.
+ */
+final class KafkaSink implements TransactionalSink {
+  private final SinkContext context;
+  private final OffsetsTopic offsetsTopic;
+  private final String kafkaTopic;
+
+  KafkaSink(SinkContext context) {
+    this.context = context;
+    // A name after the topic tells Kafka clusters apart, each of which has its own offsets.
+    kafkaTopic = context.target().split("@", 2)[0];
+    offsetsTopic =
+        new OffsetsTopic(
+            new SinkContext(
+                context.clusterId(), context.topic(), kafkaTopic, context.properties()));
+  }
+
+  @Override
+  public void prepareTarget() throws IOException, InterruptedException {
+    try (Admin admin = createAdmin()) {
+      KafkaClients.describeTopic(admin, kafkaTopic);
+      OffsetsTopic.createIfAbsent(admin);
+    }
+    fenceProducer(offsetsTopic.getSinkId());
+  }
+
+  @Override
+  public SequencedMap<String, Position> readPositions() throws IOException, InterruptedException {
+    try (Admin admin = createAdmin()) {
+      return offsetsTopic.readPositions(admin);
+    }
+  }
+
+  @Override
+  @SuppressWarnings("FutureReturnValueIgnored") // A failed send makes the commit fail.
+  public void storeStartOffsets(Map<Integer, Long> offsets)
+      throws IOException, InterruptedException {
+    // It fences a concurrent call, which has thus either committed or never will.
+    try (Producer<byte[], byte[]> producer = openProducer(offsetsTopic.getSinkId())) {
+      if (!readPositions().containsKey(context.clusterId())) {
+        producer.beginTransaction();
+        offsets.forEach(
+            (partition, offset) ->
+                producer.send(
+                    offsetsTopic.createRecord(partition, offset, /* isFirstStart= */ true)));
+        producer.commitTransaction();
+      }
+    }
+  }
+
+  @Override
+  public void fenceWriter(String writerId) {
+    fenceProducer(getTransactionalId(writerId));
+  }
+
+  @Override
+  public SinkWriter openWriter(String writerId) {
+    Producer<byte[], byte[]> producer = openProducer(getTransactionalId(writerId));
+    try {
+      producer.partitionsFor(OffsetsTopic.PARTITION.topic());
+      return new KafkaSinkWriter(
+          producer,
+          offsetsTopic,
+          kafkaTopic,
+          producer.partitionsFor(kafkaTopic).size(),
+          this::fetchTimestampLimits);
+    } catch (RuntimeException failure) {
+      producer.close(Duration.ZERO);
+      throw failure;
+    }
+  }
+
+  private TimestampLimits fetchTimestampLimits() throws IOException, InterruptedException {
+    try (Admin admin = createAdmin()) {
+      return TimestampLimits.fetchLimits(admin, kafkaTopic);
+    }
+  }
+
+  /** Kafka aborts the open transaction of the id's previous producer. */
+  private void fenceProducer(String transactionalId) {
+    openProducer(transactionalId).close();
+  }
+
+  private String getTransactionalId(String writerId) {
+    return offsetsTopic.getSinkId() + ":" + writerId;
+  }
+
+  private Producer<byte[], byte[]> openProducer(String transactionalId) {
+    Map<String, Object> config = KafkaClients.createConfig(context.properties());
+    config.put("transactional.id", transactionalId);
+    var producer =
+        new KafkaProducer<>(config, new ByteArraySerializer(), new ByteArraySerializer());
+    try {
+      producer.initTransactions();
+      return producer;
+    } catch (RuntimeException failure) {
+      producer.close(Duration.ZERO);
+      throw failure;
+    }
+  }
+
+  private Admin createAdmin() {
+    return Admin.create(KafkaClients.createConfig(context.properties()));
+  }
+}

@@ -1,0 +1,119 @@
+package dev.ebb.connectors.kafka;
+
+import dev.ebb.api.sink.SinkContext;
+import dev.ebb.api.sink.TransactionalSink.Position;
+import dev.ebb.cluster.catalog.SinkGroups;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.concurrent.ExecutionException;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TopicExistsException;
+
+/** One sink's offsets in Ebb, in a compacted Kafka topic that all sinks share. */
+record OffsetsTopic(SinkContext context) {
+  static final TopicPartition PARTITION = new TopicPartition("ebb-sink-offsets", 0);
+
+  private static final String START_HEADER = "start";
+  private static final Duration POLL_TIMEOUT = Duration.ofMillis(20);
+  private static final Duration READ_TIMEOUT = Duration.ofMinutes(2);
+
+  /** A failover reads the whole topic, and Kafka does not compact its last segment. */
+  private static final int SEGMENT_BYTES = 4 << 20;
+
+  /** Returns the start of the sink's transactional ids in Kafka, and its consumer group in Ebb. */
+  String getSinkId() {
+    return SinkGroups.getGroupId(context.clusterId(), context.topic(), context.target());
+  }
+
+  ProducerRecord<byte[], byte[]> createRecord(
+      int partition, long nextOffset, boolean isFirstStart) {
+    var record =
+        new ProducerRecord<>(
+            PARTITION.topic(),
+            PARTITION.partition(),
+            (getSinkId() + "/" + partition).getBytes(StandardCharsets.UTF_8),
+            Long.toString(nextOffset).getBytes(StandardCharsets.UTF_8));
+    if (isFirstStart) {
+      record.headers().add(START_HEADER, null);
+    }
+    return record;
+  }
+
+  static void createIfAbsent(Admin admin) throws IOException, InterruptedException {
+    var topic =
+        new NewTopic(PARTITION.topic(), Optional.of(1), Optional.empty())
+            .configs(
+                Map.of(
+                    "cleanup.policy", "compact", "segment.bytes", Integer.toString(SEGMENT_BYTES)));
+    try {
+      if (!admin.listTopics().names().get().contains(topic.name())) {
+        admin.createTopics(List.of(topic)).all().get();
+      }
+    } catch (ExecutionException e) {
+      if (!(e.getCause() instanceof TopicExistsException)) {
+        throw new IOException("cannot create the Kafka topic " + topic.name(), e);
+      }
+    }
+  }
+
+  SequencedMap<String, Position> readPositions(Admin admin)
+      throws IOException, InterruptedException {
+    var positions = new LinkedHashMap<String, Position>();
+    Map<String, Object> config = KafkaClients.createConsumerConfig(context.properties());
+    config.put("fetch.max.wait.ms", (int) POLL_TIMEOUT.toMillis());
+    try (var consumer = new KafkaConsumer<byte[], byte[]>(config)) {
+      consumer.assign(List.of(PARTITION));
+      consumer.seekToBeginning(List.of(PARTITION));
+      consumer.position(PARTITION); // Unlike an admin client, it waits for a new topic.
+      // Another writer's open transaction can hold the committed end below this sink's last commit.
+      long endOffset =
+          KafkaClients.awaitResult(
+                  admin
+                      .listOffsets(Map.of(PARTITION, OffsetSpec.latest()))
+                      .partitionResult(PARTITION),
+                  "cannot read " + PARTITION.topic())
+              .offset();
+      long deadlineNanos = System.nanoTime() + READ_TIMEOUT.toNanos();
+      while (consumer.position(PARTITION) < endOffset) {
+        consumer.poll(POLL_TIMEOUT).forEach(record -> applyRecord(record, positions));
+        if (System.nanoTime() - deadlineNanos > 0) {
+          throw new IOException(
+              "cannot read %s to its end; it may have an open transaction"
+                  .formatted(PARTITION.topic()));
+        }
+      }
+    }
+    return positions;
+  }
+
+  private void applyRecord(
+      ConsumerRecord<byte[], byte[]> record, SequencedMap<String, Position> positions) {
+    String[] key = new String(record.key(), StandardCharsets.UTF_8).split("/", 2);
+    String clusterId =
+        SinkGroups.findClusterId(key[0], context.topic(), context.target()).orElse(null);
+    if (clusterId != null) {
+      Position previous = positions.getOrDefault(clusterId, new Position(new HashMap<>(), false));
+      long offset =
+          record.value() == null
+              ? 0
+              : Long.parseLong(new String(record.value(), StandardCharsets.UTF_8));
+      previous.offsets().put(Integer.parseInt(key[1]), offset);
+      boolean hasAdvanced =
+          previous.hasAdvanced() || record.headers().lastHeader(START_HEADER) == null;
+      positions.putLast(clusterId, new Position(previous.offsets(), hasAdvanced));
+    }
+  }
+}

@@ -1,0 +1,314 @@
+package dev.ebb.connectors.sink;
+
+import dev.ebb.api.sink.RejectedRecordException;
+import dev.ebb.api.sink.SinkBatch;
+import dev.ebb.api.sink.SinkWriter;
+import dev.ebb.api.sink.TransactionalSink;
+import dev.ebb.cluster.catalog.GroupRecord;
+import dev.ebb.cluster.catalog.SinkCursor;
+import dev.ebb.cluster.control.ConnectorReport.Problem;
+import dev.ebb.cluster.control.ConnectorReport.Severity;
+import dev.ebb.cluster.io.EventLoop;
+import dev.ebb.connectors.common.Backoff;
+import dev.ebb.connectors.common.CoalescedAction;
+import dev.ebb.connectors.common.ConnectorException;
+import dev.ebb.connectors.common.ConnectorRuntime;
+import dev.ebb.worker.topic.TopicService.TopicDescriptor;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Copies some partitions with one writer at a time, and one write at a time. */
+final class SinkLane {
+  private static final int MAX_READ_BYTES = 8 << 20;
+  private static final int MAX_READ_BYTES_PER_PARTITION = 1 << 20;
+  private static final Duration SLOW_CALL_DURATION = Duration.ofSeconds(10);
+
+  /** Offsets are committed after this long without a write, so that a backup has exact ones. */
+  private static final Duration IDLE_COMMIT_DELAY = Duration.ofMillis(200);
+
+  private static final Duration MAX_COMMIT_DELAY = Duration.ofSeconds(1);
+
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
+
+  private record Session(SinkWriter writer, WriterClaims claims) {}
+
+  private final SinkServices services;
+  private final EventLoop loop;
+  private final boolean isTransactional;
+  private final CoalescedAction advance;
+  private final Backoff backoff;
+  private final WriteLimit limit;
+
+  /** The partition that was written last comes last. */
+  private final SequencedMap<Integer, SinkPartition> assigned = new LinkedHashMap<>();
+
+  private final CompletableFuture<Void> stopped = new CompletableFuture<>();
+  private @Nullable Session session;
+  private @Nullable SinkWriter writerToClose;
+  private @Nullable Problem problem;
+  private Set<SinkPartition> writtenPartitions = Set.of();
+  private long callStartNanos;
+  private long commitNanos;
+  private long copiedRecords;
+  private boolean isCalling;
+  private boolean isCommitScheduled;
+  private boolean isStopping;
+
+  SinkLane(SinkServices services) {
+    this.services = services;
+    loop = services.loop();
+    isTransactional = services.sink() instanceof TransactionalSink;
+    advance = new CoalescedAction(loop, this::advanceSession);
+    backoff = new Backoff(loop);
+    limit = new WriteLimit(isTransactional);
+  }
+
+  void assignPartitions(TopicDescriptor topic, Set<Integer> indexes) {
+    assigned.keySet().retainAll(indexes);
+    List<SinkPartition> added =
+        indexes.stream()
+            .filter(index -> !assigned.containsKey(index))
+            .map(index -> new SinkPartition(services, topic, index, advance::requestRun))
+            .toList();
+    added.forEach(partition -> assigned.put(partition.getIndex(), partition));
+    if (!added.isEmpty() && session == null) {
+      loop.whenSucceeded(
+          services.catalog().describeGroup(services.getGroupId()),
+          group -> estimateOffsets(group, added));
+    }
+    advance.requestRun();
+  }
+
+  /**
+   * Releases the partitions after the current write, if the coordinators answer, and closes the
+   * writer.
+   */
+  CompletableFuture<Void> stopCopying() {
+    isStopping = true;
+    loop.schedule(STOP_TIMEOUT, this::closeSession);
+    assigned.clear();
+    advance.requestRun();
+    return stopped;
+  }
+
+  ConnectorRuntime.Progress takeProgress() {
+    var problems = new ArrayList<Problem>();
+    assigned
+        .values()
+        .forEach(partition -> Optional.ofNullable(partition.getProblem()).ifPresent(problems::add));
+    Duration callDuration = Duration.ofNanos(loop.getNanoTime() - callStartNanos);
+    if (problem != null) {
+      problems.add(problem);
+    } else if (isCalling && callDuration.compareTo(SLOW_CALL_DURATION) > 0) {
+      problems.add(
+          new Problem(
+              Severity.RETRYING,
+              "the target has not answered for " + callDuration.toSeconds() + " s"));
+    }
+    var progress =
+        new ConnectorRuntime.Progress(
+            assigned.values().stream().mapToLong(SinkPartition::measureLag).sum(),
+            copiedRecords,
+            problems);
+    copiedRecords = 0;
+    return progress;
+  }
+
+  /** The lag must be right while the target is down, too. */
+  private void estimateOffsets(GroupRecord group, List<SinkPartition> partitions) {
+    Map<Integer, SinkCursor> cursors = SinkCursor.decodeAll(group);
+    if (session == null) {
+      partitions.forEach(
+          each -> each.seekTo(cursors.getOrDefault(each.getIndex(), SinkCursor.START)));
+    }
+  }
+
+  private void advanceSession() {
+    Session current = session;
+    if (current == null) {
+      if (!isCalling) {
+        advanceWithoutSession();
+      }
+      return;
+    }
+    List<SinkPartition> leaving =
+        current.claims.getPartitions().stream()
+            .filter(
+                each -> assigned.get(each.getIndex()) != each && !writtenPartitions.contains(each))
+            .toList();
+    if (!leaving.isEmpty()) {
+      leaving.forEach(SinkPartition::cancelWait);
+      current.claims.commitProgress(leaving);
+    }
+    current.claims.acquirePartitions(assigned.values());
+    if (isStopping && !isCalling && current.claims.isEmpty()) {
+      closeSession();
+    } else if (!isCalling && !backoff.isWaiting()) {
+      startWrite(current);
+    }
+    scheduleCommit(current);
+  }
+
+  private void advanceWithoutSession() {
+    SinkWriter closed = writerToClose;
+    if (closed != null) {
+      writerToClose = null;
+      startCall(
+          () -> {
+            closed.close();
+            return closed;
+          },
+          _ -> {},
+          _ -> {});
+    } else if (isStopping) {
+      stopped.complete(null);
+    } else if (!backoff.isWaiting()) {
+      openSession();
+    }
+  }
+
+  private void openSession() {
+    String writerId = services.writerIds().get();
+    startCall(
+        () -> services.sink().openWriter(writerId),
+        writer ->
+            session =
+                new Session(
+                    writer,
+                    new WriterClaims(services, writerId, advance::requestRun, this::replaceWriter)),
+        this::recordFailure);
+  }
+
+  private void startWrite(Session current) {
+    Map<SinkPartition, SinkBatch> batches = collectBatches(current.claims.getPartitions());
+    if (batches.isEmpty()) {
+      problem = current.claims.getPartitions().containsAll(assigned.values()) ? null : problem;
+      return;
+    }
+    writtenPartitions = batches.keySet();
+    batches.keySet().forEach(partition -> assigned.putLast(partition.getIndex(), partition));
+    List<SinkBatch> written =
+        batches.values().stream()
+            .filter(batch -> isTransactional || !batch.messages().isEmpty())
+            .toList();
+    startCall(
+        () -> {
+          if (!written.isEmpty()) {
+            current.writer.writeBatches(written);
+          }
+          return batches;
+        },
+        this::finishWrite,
+        failure -> failWrite(batches, failure));
+  }
+
+  private Map<SinkPartition, SinkBatch> collectBatches(Set<SinkPartition> claimed) {
+    int maxBytes =
+        Math.min(MAX_READ_BYTES_PER_PARTITION, MAX_READ_BYTES / Math.max(1, claimed.size()));
+    var batches = new LinkedHashMap<SinkPartition, SinkBatch>();
+    limit.beginWrite();
+    for (SinkPartition partition : assigned.values()) {
+      if (claimed.contains(partition) && partition.pollRecords(maxBytes)) {
+        if (partition.isSuspect() && !batches.isEmpty()) {
+          continue;
+        }
+        batches.put(partition, partition.createBatch(limit));
+        if (partition.isSuspect() || !limit.hasRoom()) {
+          break;
+        }
+      }
+    }
+    return batches;
+  }
+
+  private void finishWrite(Map<SinkPartition, SinkBatch> batches) {
+    limit.recordDuration(Duration.ofNanos(loop.getNanoTime() - callStartNanos));
+    batches.forEach(SinkPartition::recordSuccess);
+    copiedRecords += batches.values().stream().mapToInt(batch -> batch.messages().size()).sum();
+    backoff.recordSuccess();
+    problem = null;
+  }
+
+  private void failWrite(Map<SinkPartition, SinkBatch> batches, Throwable failure) {
+    if (failure instanceof RejectedRecordException) {
+      String reason = String.valueOf(failure.getMessage());
+      batches.forEach(
+          (partition, batch) -> partition.recordRejection(batch, batches.size() == 1, reason));
+      problem = null;
+    } else if (isTransactional) {
+      limit.recordFailure();
+      replaceWriter(failure);
+    } else {
+      recordFailure(failure);
+    }
+  }
+
+  /** The next writer fences this one, and asks the target for the offsets. */
+  private void replaceWriter(Throwable failure) {
+    closeSession();
+    recordFailure(failure);
+  }
+
+  private void recordFailure(Throwable failure) {
+    problem = ConnectorException.toProblem(failure, Severity.RETRYING);
+    loop.schedule(backoff.recordFailure(), advance::requestRun);
+  }
+
+  /** The writer is closed after its current call, and before the next writer is opened. */
+  private void closeSession() {
+    Session closed = session;
+    if (closed != null) {
+      session = null;
+      closed.claims.close();
+      closed.claims.getPartitions().forEach(SinkPartition::cancelWait);
+      writerToClose = closed.writer;
+      advance.requestRun();
+    }
+  }
+
+  private void scheduleCommit(Session current) {
+    if (isCommitScheduled || !current.claims.hasUncommittedProgress()) {
+      return;
+    }
+    isCommitScheduled = true;
+    loop.schedule(
+        IDLE_COMMIT_DELAY,
+        () -> {
+          isCommitScheduled = false;
+          long nowNanos = loop.getNanoTime();
+          boolean isIdle = nowNanos - callStartNanos >= IDLE_COMMIT_DELAY.toNanos();
+          if (session != null && (isIdle || nowNanos - commitNanos >= MAX_COMMIT_DELAY.toNanos())) {
+            commitNanos = nowNanos;
+            session.claims.commitProgress(List.of());
+          }
+          advance.requestRun();
+        });
+  }
+
+  private <T> void startCall(
+      Callable<T> call, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {
+    isCalling = true;
+    callStartNanos = loop.getNanoTime();
+    loop.whenComplete(
+        services.calls().startCall(call),
+        result -> finishCall(() -> onSuccess.accept(result)),
+        failure -> finishCall(() -> onFailure.accept(failure)));
+  }
+
+  private void finishCall(Runnable action) {
+    isCalling = false;
+    writtenPartitions = Set.of();
+    action.run();
+    advance.requestRun();
+  }
+}

@@ -1,0 +1,133 @@
+package dev.ebb.connectors.source;
+
+import dev.ebb.cluster.catalog.SourceAssignment;
+import dev.ebb.connectors.common.ConnectorException;
+import dev.ebb.gateway.rpc.SourceWriter;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Finds the offsets at which a source starts. A copier fails at an offset that retention has
+ * deleted, so only a first run and a rewind take the oldest record for the first one.
+ */
+record StartPlanner(String topicId, boolean allowsLoss, long nowMs, OffsetLister kafka) {
+  private static final Logger LOG = LoggerFactory.getLogger(StartPlanner.class);
+
+  /**
+   * Lists Kafka's offsets by partition, for a timestamp of its protocol. It has -1 where no record
+   * has reached a requested time.
+   */
+  interface OffsetLister {
+    List<Long> listOffsets(long timestamp) throws IOException, InterruptedException;
+  }
+
+  /**
+   * Returns the start time that the cluster must keep, in which 0 is the oldest record. A
+   * supervisor's restart repeats the option, so only a request for another time is refused.
+   *
+   * @param storedMs {@link SourceWriter#NO_OFFSET} if no run has stored one
+   */
+  static long chooseStartTime(
+      long storedMs, @Nullable Long requestedMs, List<SourcePosition> positions) {
+    boolean isAtStart = positions.stream().allMatch(position -> position.encodeOffset() == 0);
+    if (requestedMs == null) {
+      return isAtStart ? Math.max(0, storedMs) : storedMs;
+    }
+    if (isAtStart || requestedMs == storedMs) {
+      return requestedMs;
+    }
+    if (storedMs == SourceWriter.NO_OFFSET) {
+      LOG.warn("--start-time does not move the partitions that an earlier release has copied");
+      return requestedMs;
+    }
+    // A source that has only skipped records can still start later.
+    if (requestedMs < storedMs
+        || positions.stream()
+            .anyMatch(each -> each.encodeOffset() > 0 && !each.isAwaitingStart())) {
+      throw ConnectorException.createRefusal(
+          "--start-time %s cannot move this source, which started at %s; omit it to continue, or use 'ebb connect rewind'"
+              .formatted(
+                  Instant.ofEpochMilli(requestedMs),
+                  storedMs == 0 ? "the oldest record" : Instant.ofEpochMilli(storedMs)));
+    }
+    return requestedMs;
+  }
+
+  /** Partitions after the last one with a position were added since the first run. */
+  SourceAssignment createAssignment(long startTimeMs, List<SourcePosition> positions)
+      throws IOException, InterruptedException {
+    int firstAddedIndex =
+        IntStream.range(0, positions.size())
+            .filter(index -> positions.get(index).offset() != SourceWriter.NO_OFFSET)
+            .map(index -> index + 1)
+            .max()
+            .orElse(positions.size());
+    List<Long> offsets =
+        findOffsets(
+            startTimeMs,
+            index ->
+                index < firstAddedIndex && positions.get(index).offset() == SourceWriter.NO_OFFSET);
+    return new SourceAssignment(topicId, startTimeMs, selectUnstarted(offsets, positions, 0));
+  }
+
+  SourceAssignment extendAssignment(SourceAssignment previous, List<SourcePosition> positions)
+      throws IOException, InterruptedException {
+    var startPositions = new ArrayList<>(previous.startPositions());
+    if (positions.size() > startPositions.size()) {
+      startPositions.addAll(
+          selectUnstarted(
+              findOffsets(previous.startTimeMs(), _ -> false), positions, startPositions.size()));
+    }
+    return new SourceAssignment(topicId, previous.startTimeMs(), startPositions);
+  }
+
+  /** The positions count as truncated, which orders them after the stored ones. */
+  SourceAssignment createRewind(long timeMs, List<SourcePosition> positions)
+      throws IOException, InterruptedException {
+    List<Long> offsets = findOffsets(timeMs, _ -> true);
+    return new SourceAssignment(
+        topicId,
+        timeMs,
+        IntStream.range(0, positions.size())
+            .mapToObj(
+                index ->
+                    new SourcePosition(
+                            offsets.get(index),
+                            positions.get(index).truncationCount() + 1,
+                            null,
+                            false)
+                        .encodeOffset())
+            .toList());
+  }
+
+  private static List<Long> selectUnstarted(
+      List<Long> offsets, List<SourcePosition> positions, int firstIndex) {
+    return IntStream.range(firstIndex, positions.size())
+        .mapToObj(index -> positions.get(index).encodeOffset() == 0 ? offsets.get(index) : 0L)
+        .toList();
+  }
+
+  private List<Long> findOffsets(long timeMs, IntPredicate maySkipDeleted)
+      throws IOException, InterruptedException {
+    List<Long> starts = kafka.listOffsets(ListOffsetsRequest.EARLIEST_TIMESTAMP);
+    // The ends come first, or a record that arrives between the two requests would be skipped.
+    List<Long> ends = timeMs == 0 ? starts : kafka.listOffsets(ListOffsetsRequest.LATEST_TIMESTAMP);
+    List<Long> firsts = timeMs == 0 ? starts : kafka.listOffsets(timeMs);
+    var offsets = new ArrayList<Long>();
+    for (int index = 0; index < starts.size(); index++) {
+      long offset = firsts.get(index) < 0 ? ends.get(index) : firsts.get(index);
+      // Unless an earlier record remains, the deleted ones may have reached the start time.
+      boolean mayHaveLostRecords = timeMs <= nowMs && offset <= starts.get(index);
+      offsets.add(mayHaveLostRecords && !allowsLoss && !maySkipDeleted.test(index) ? 0 : offset);
+    }
+    return offsets;
+  }
+}

@@ -1,0 +1,128 @@
+package dev.ebb.connectors.sink;
+
+import dev.ebb.api.sink.RejectedRecordException;
+import dev.ebb.api.sink.Sink;
+import dev.ebb.api.sink.SinkBatch;
+import dev.ebb.api.sink.SinkWriter;
+import dev.ebb.api.sink.TransactionalSink;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+
+/** The other system, with a sink of each kind. A record's value is its partition and offset. */
+final class FakeTarget {
+  static final String CLUSTER_ID = "own";
+
+  /** How a sink keeps a replaced writer out. */
+  enum Kind {
+    FENCING,
+    COMPARING,
+    NONE
+  }
+
+  final List<String> values = new ArrayList<>();
+  final Set<String> rejectedValues = new HashSet<>();
+  final Set<String> fencedWriterIds = new HashSet<>();
+  final SequencedMap<String, TransactionalSink.Position> positions = new LinkedHashMap<>();
+
+  /** Fails a call before or after its effect. */
+  BooleanSupplier shouldFail = () -> false;
+
+  int openWriterCount;
+
+  Sink createSink(Kind kind) {
+    return kind == Kind.NONE ? writerId -> openWriter(kind, writerId) : new AtomicSink(kind);
+  }
+
+  List<String> listValues(int partition) {
+    return values.stream().filter(value -> value.startsWith(partition + ":")).toList();
+  }
+
+  private SinkWriter openWriter(Kind kind, String writerId) throws IOException {
+    failAtRandom();
+    openWriterCount++;
+    return new SinkWriter() {
+      @Override
+      public void writeBatches(List<SinkBatch> batches)
+          throws RejectedRecordException, IOException {
+        failAtRandom();
+        storeBatches(kind, writerId, batches);
+        failAtRandom();
+      }
+
+      @Override
+      public void close() {
+        openWriterCount--;
+      }
+    };
+  }
+
+  private void storeBatches(Kind kind, String writerId, List<SinkBatch> batches)
+      throws RejectedRecordException, IOException {
+    var offsets =
+        new HashMap<>(
+            positions
+                .getOrDefault(CLUSTER_ID, new TransactionalSink.Position(Map.of(), false))
+                .offsets());
+    var written = new ArrayList<String>();
+    for (SinkBatch batch : batches) {
+      long storedOffset =
+          Objects.requireNonNullElse(offsets.put(batch.partition(), batch.endOffset()), 0L);
+      if ((kind == Kind.FENCING && fencedWriterIds.contains(writerId))
+          || (kind == Kind.COMPARING && storedOffset != batch.storedOffset())) {
+        throw new IOException("the writer is replaced");
+      }
+      batch.messages().forEach(message -> written.add(message.value().decodeUtf8()));
+    }
+    if (!Collections.disjoint(written, rejectedValues)) {
+      throw new RejectedRecordException("too large");
+    }
+    values.addAll(written);
+    positions.put(CLUSTER_ID, new TransactionalSink.Position(offsets, true));
+  }
+
+  private void failAtRandom() throws IOException {
+    if (shouldFail.getAsBoolean()) {
+      throw new IOException("the connection is reset");
+    }
+  }
+
+  private final class AtomicSink implements TransactionalSink {
+    private final Kind kind;
+
+    AtomicSink(Kind kind) {
+      this.kind = kind;
+    }
+
+    @Override
+    public SinkWriter openWriter(String writerId) throws IOException {
+      return FakeTarget.this.openWriter(kind, writerId);
+    }
+
+    @Override
+    public SequencedMap<String, Position> readPositions() throws IOException {
+      failAtRandom();
+      return new LinkedHashMap<>(positions);
+    }
+
+    @Override
+    public void storeStartOffsets(Map<Integer, Long> offsets) {
+      positions.putIfAbsent(CLUSTER_ID, new Position(offsets, false));
+    }
+
+    @Override
+    public void fenceWriter(String writerId) throws IOException {
+      failAtRandom();
+      fencedWriterIds.add(writerId);
+    }
+  }
+}

@@ -1,0 +1,56 @@
+package dev.ebb.connectors.sink;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ebb.api.Message;
+import dev.ebb.api.codec.Bytes;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class WriteLimitTest {
+  private static final int VALUE_BYTES = 1000;
+  private static final Message MESSAGE = new Message(null, Bytes.wrap(new byte[VALUE_BYTES]));
+  private static final int RECORD_COUNT = 24_000;
+
+  private final WriteLimit limit = new WriteLimit(/* allowsSeveralRecords= */ true);
+
+  @ParameterizedTest
+  @ValueSource(longs = {2000, 100_000, 1_000_000})
+  void keepsTransactionsShortOnASlowLink(long bytesPerSecond) {
+    assertThat(copyRecords(bytesPerSecond)).allMatch(duration -> duration.toSeconds() < 10);
+  }
+
+  @Test
+  void growsToOneTransactionPerBacklogOnAFastLink() {
+    assertThat(copyRecords(100_000_000)).hasSizeLessThan(15);
+    copyRecords(100_000_000);
+    assertThat(copyRecords(100_000_000)).hasSize(1);
+  }
+
+  @Test
+  void shrinksAfterOneSlowTransaction() {
+    copyRecords(100_000_000);
+    copyRecords(500_000);
+    assertThat(copyRecords(500_000)).allMatch(duration -> duration.toSeconds() < 10);
+  }
+
+  /** Returns the durations of the transactions. */
+  private List<Duration> copyRecords(long bytesPerSecond) {
+    var durations = new ArrayList<Duration>();
+    for (int remainingCount = RECORD_COUNT; remainingCount > 0; ) {
+      limit.beginWrite();
+      long count = 0;
+      for (; count < remainingCount && limit.hasRoom(); count++) {
+        limit.addRecord(MESSAGE);
+      }
+      remainingCount -= (int) count;
+      durations.add(Duration.ofSeconds(count * VALUE_BYTES).dividedBy(bytesPerSecond));
+      limit.recordDuration(durations.getLast());
+    }
+    return durations;
+  }
+}

@@ -1,0 +1,98 @@
+package dev.ebb.connectors.source;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.ebb.cluster.catalog.SourceAssignment;
+import dev.ebb.connectors.common.ConnectorException;
+import java.util.Collections;
+import java.util.List;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * Each of three partitions has the offsets from 10 to 19, whose timestamps are 1000 times as large.
+ */
+class StartPlannerTest {
+  private static final long NOW_MS = 100_000;
+  private static final SourcePosition NONE = SourcePosition.NONE;
+  private static final SourcePosition COPIED = new SourcePosition(12, 0, null, false);
+  private static final SourcePosition SKIPPED = new SourcePosition(12, 0, null, true);
+
+  @ParameterizedTest
+  @CsvSource({"0, 10", "5000, 10", "15000, 15", "50000, 20"})
+  void startsAFirstRunAtItsTime(long timeMs, long expectedOffset) throws Exception {
+    assertThat(
+            createPlanner(false)
+                .createAssignment(timeMs, List.of(NONE, NONE, NONE))
+                .startPositions())
+        .containsOnly(expectedOffset);
+  }
+
+  /** Offset 0 makes the copier fail, since it is deleted. */
+  @ParameterizedTest
+  @CsvSource({
+    "0, false, 0",
+    "0, true, 10",
+    "5000, false, 0",
+    "15000, false, 15",
+    "200000, false, 20"
+  })
+  void skipsDeletedRecordsOfAnAddedPartitionOnlyIfTheyCannotMatter(
+      long timeMs, boolean allowsLoss, long expectedOffset) throws Exception {
+    StartPlanner planner = createPlanner(allowsLoss);
+    List<SourcePosition> positions = List.of(COPIED, COPIED, NONE);
+
+    assertThat(planner.createAssignment(timeMs, positions).startPositions())
+        .containsExactly(0L, 0L, expectedOffset);
+    assertThat(
+            planner
+                .extendAssignment(new SourceAssignment("id", timeMs, List.of(3L, 4L)), positions)
+                .startPositions())
+        .containsExactly(3L, 4L, expectedOffset);
+  }
+
+  @Test
+  void ordersARewindAfterTheStoredPositions() throws Exception {
+    SourceAssignment assignment =
+        createPlanner(false).createRewind(11_000, List.of(COPIED, COPIED.truncateTo(5), NONE));
+
+    assertThat(assignment.startPositions())
+        .map(encoded -> SourcePosition.decodeStart(encoded, false))
+        .containsExactly(
+            new SourcePosition(11, 1, null, false),
+            new SourcePosition(11, 2, null, false),
+            new SourcePosition(11, 1, null, false));
+  }
+
+  @Test
+  void refusesAnotherTimeOnceARecordIsCopied() {
+    assertThat(StartPlanner.chooseStartTime(1000, 1000L, List.of(COPIED))).isEqualTo(1000);
+    assertThat(StartPlanner.chooseStartTime(1000, null, List.of(COPIED))).isEqualTo(1000);
+    assertThatThrownBy(() -> StartPlanner.chooseStartTime(0, 2000L, List.of(SKIPPED, COPIED)))
+        .hasMessageContainingAll("--start-time 1970-01-01T00:00:02Z", "the oldest record");
+  }
+
+  @Test
+  void allowsOnlyALaterTimeAfterSkippedRecords() {
+    List<SourcePosition> positions = List.of(SKIPPED, NONE);
+
+    assertThat(StartPlanner.chooseStartTime(1000, 2000L, positions)).isEqualTo(2000);
+    assertThatThrownBy(() -> StartPlanner.chooseStartTime(2000, 1000L, positions))
+        .isInstanceOf(ConnectorException.class);
+  }
+
+  private static StartPlanner createPlanner(boolean allowsLoss) {
+    return new StartPlanner(
+        "id", allowsLoss, NOW_MS, timestamp -> Collections.nCopies(3, findOffset(timestamp)));
+  }
+
+  private static long findOffset(long timestamp) {
+    if (timestamp == ListOffsetsRequest.LATEST_TIMESTAMP) {
+      return 20;
+    }
+    return timestamp > 19_000 ? -1 : Math.max(10, timestamp / 1000);
+  }
+}
