@@ -166,7 +166,8 @@ public final class Decoder {
     return elementCount;
   }
 
-  int advance(int byteCount) {
+  /** Skips {@code byteCount} bytes, and returns the offset of the first in the array. */
+  public int advance(int byteCount) {
     int start = position;
     if (byteCount > limit - start) {
       throw createUnderflowException(byteCount);

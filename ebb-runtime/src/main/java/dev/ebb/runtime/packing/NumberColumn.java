@@ -34,9 +34,15 @@ public final class NumberColumn {
       return;
     }
     long center = findMedian(values[count / 4], values[count / 2], values[count - count / 4]);
-    int radiusBits = chooseRadiusBits(values, count, center);
     output.writeSignedVarLong(center);
-    if (Words.countBits(mergeDistances(values, count, center)) > radiusBits) {
+    int distanceBits = Words.countBits(mergeDistances(values, count, center));
+    if (distanceBits == 0) {
+      output.writeVarLong(0); // No outliers.
+      output.writeByte(0); // The width.
+      return;
+    }
+    int radiusBits = chooseRadiusBits(values, count, center);
+    if (distanceBits > radiusBits) {
       takeOutliers(values, count, center, radiusBits, output);
     }
     output.writeVarLong(0);

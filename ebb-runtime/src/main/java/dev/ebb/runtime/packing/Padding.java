@@ -1,5 +1,6 @@
 package dev.ebb.runtime.packing;
 
+import java.util.Arrays;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
 
@@ -18,9 +19,8 @@ public final class Padding {
   }
 
   public static void writePadding(Encoder output, int minEndOffset) {
-    while (output.getSize() < minEndOffset) {
-      output.writeByte(0);
-    }
+    int start = output.extend(Math.max(minEndOffset - output.getSize(), 0));
+    Arrays.fill(output.getArray(), start, output.getSize(), (byte) 0);
   }
 
   /**

@@ -40,10 +40,14 @@ final class Words {
     return (countBits(word | 1) + Byte.SIZE - 1) >>> 3;
   }
 
+  /** Returns whether the first {@code count} bytes, 1 to 8, are printable ASCII characters. */
+  static boolean isPrintable(long word, int count) {
+    long failures = (word | ~(word + 0x6060606060606060L)) & CONTINUATION_BITS;
+    return failures << -(Byte.SIZE * count) == 0;
+  }
+
   static long decodeVarint(long varint) {
-    long value = (varint & 0x007F007F007F007FL) | ((varint & 0x7F007F007F007F00L) >>> 1);
-    value = (value & 0x00003FFF00003FFFL) | ((value & 0x3FFF00003FFF0000L) >>> 2);
-    return (value & 0x0FFFFFFFL) | ((value & 0x0FFFFFFF00000000L) >>> 4);
+    return Long.compress(varint, ~CONTINUATION_BITS);
   }
 
   /** Encodes the low 56 bits of {@code value}, by operations that the compiler vectorizes. */

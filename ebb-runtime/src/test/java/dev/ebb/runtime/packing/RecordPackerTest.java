@@ -1,5 +1,9 @@
 package dev.ebb.runtime.packing;
 
+import org.jspecify.annotations.Nullable;
+import java.util.List;
+import dev.ebb.api.codec.Codecs;
+import dev.ebb.api.codec.Codec;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ebb.api.codec.Bytes;
@@ -54,6 +58,66 @@ class RecordPackerTest {
   }
 
   @Test
+  void storesAscendingNumbersAsDifferences() {
+    long[] timeMs = {0};
+    byte[] packed =
+        packAndVerify(
+            1000,
+            record -> {
+              timeMs[0] += random.nextInt(256);
+              record.writeVarLong(timeMs[0]);
+            });
+
+    assertThat(packed).hasSizeBetween(1000, 1100);
+  }
+
+  @Test
+  void storesDoublesWithFewDecimalPlacesAsIntegers() {
+    double[] exceptions = {Double.NaN, -0.0, Math.PI, Double.NEGATIVE_INFINITY, 1e300};
+    byte[] packed =
+        packAndVerify(
+            1000,
+            record ->
+                Codecs.DOUBLE.encode(
+                    random.nextInt(200) == 0
+                        ? exceptions[random.nextInt(exceptions.length)]
+                        : (40_000_000 + random.nextInt(1 << 24)) / 1e6,
+                    record));
+
+    assertThat(packed).hasSizeBetween(3 * 1000, 3 * 1000 + 300);
+  }
+
+  @Test
+  void storesIdsAsNumbersAndRepeatedTextsOnce() {
+    List<String> countries = List.of("Chad", "Peru", "Japan", "Côte d'Ivoire");
+    byte[] packed =
+        packAndVerify(
+            1000,
+            record -> {
+              Codecs.STRING.encode("user-%06d".formatted(random.nextInt(1 << 16)), record);
+              Codecs.STRING.encode(countries.get(random.nextInt(countries.size())), record);
+              record.writeLong(random.nextLong());
+            });
+
+    assertThat(packed).hasSizeBetween(10 * 1000, 10 * 1000 + 500);
+  }
+
+  @Test
+  void keepsTheColumnsAfterANullTextAligned() {
+    Codec<@Nullable String> codec = Codecs.ofNullable(Codecs.STRING);
+    byte[] packed =
+        packAndVerify(
+            1000,
+            record -> {
+              codec.encode(random.nextInt(8) == 0 ? null : "tag-" + random.nextInt(4), record);
+              codec.encode("item-" + (10_000 + random.nextInt(1 << 16)), record);
+              record.writeLong(random.nextLong());
+            });
+
+    assertThat(packed).hasSizeLessThan(11 * 1000);
+  }
+
+  @Test
   void padsToAQuarterOfTheRecords() {
     assertThat(packAndVerify(10_000, record -> record.writeVarLong(1 << 20)))
         .hasSizeBetween(10_000, 10_010);
@@ -83,12 +147,16 @@ class RecordPackerTest {
   }
 
   private byte[] packRandomRecords(int recordCount) {
-    int[] shifts = random.ints(random.nextInt(1 + random.nextInt(40)), -8, Long.SIZE).toArray();
+    int[] shifts = random.ints(random.nextInt(1 + random.nextInt(40)), -24, Long.SIZE).toArray();
     return packAndVerify(
         recordCount,
         record -> {
           for (int shift : random.nextInt(20) == 0 ? new int[0] : shifts) {
-            if (shift < 0) {
+            if (shift < -12) {
+              Codecs.STRING.encode(createText(-shift), record);
+            } else if (shift < -6) {
+              Codecs.DOUBLE.encode(random.nextInt() / Math.pow(10, -shift - 6), record);
+            } else if (shift < 0) {
               record.writeLong(random.nextLong());
             } else {
               record.writeSignedVarLong(random.nextLong() >> shift);
@@ -100,6 +168,17 @@ class RecordPackerTest {
                 .forEach(value -> record.writeByte(value & 0x81));
           }
         });
+  }
+
+  private String createText(int style) {
+    return switch (random.nextInt(30) == 0 ? random.nextInt(6) : style % 6) {
+      case 0 -> "";
+      case 1 -> "id-" + (random.nextLong() >>> random.nextInt(Long.SIZE));
+      case 2 -> "%07d".formatted(random.nextInt(1000));
+      case 3 -> "the same start, " + random.nextInt(3) + ", and then the same long ending";
+      case 4 -> "text é ".repeat(random.nextInt(30));
+      default -> "key" + Long.toHexString(random.nextLong());
+    };
   }
 
   private static byte[] packAndVerify(int recordCount, Consumer<Encoder> recordWriter) {

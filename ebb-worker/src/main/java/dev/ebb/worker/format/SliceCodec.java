@@ -1,5 +1,6 @@
 package dev.ebb.worker.format;
 
+import dev.ebb.runtime.packing.DeltaColumn;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.cluster.TaskId;
@@ -52,7 +53,7 @@ public final class SliceCodec {
       fields[END_RECORD_INDEX][index] = packer.getRecordCount();
     }
     for (long[] column : fields) {
-      writeDifferences(column, encoder);
+      DeltaColumn.writeColumn(column, count, encoder);
     }
     packer.writeRecords(encoder);
     Padding.writePadding(encoder, minEndOffset);
@@ -67,7 +68,7 @@ public final class SliceCodec {
     int maxRemaining = Padding.computeMaxRemaining(decoder, count);
     long[][] fields = new long[FIELD_COUNT][count];
     for (long[] column : fields) {
-      readDifferences(decoder, column);
+      DeltaColumn.readColumn(decoder, column, count);
     }
     UnpackedRecords records = UnpackedRecords.readRecords(decoder);
     Padding.skipPadding(decoder, maxRemaining);
@@ -88,19 +89,5 @@ public final class SliceCodec {
       start += recordCount;
     }
     return slices;
-  }
-
-  private static void writeDifferences(long[] column, Encoder encoder) {
-    for (int index = column.length - 1; index > 0; index--) {
-      column[index] -= column[index - 1];
-    }
-    NumberColumn.writeColumn(column, column.length, encoder);
-  }
-
-  private static void readDifferences(Decoder decoder, long[] column) {
-    NumberColumn.readColumn(decoder, column, column.length);
-    for (int index = 1; index < column.length; index++) {
-      column[index] += column[index - 1];
-    }
   }
 }
