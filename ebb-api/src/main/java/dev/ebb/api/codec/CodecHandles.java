@@ -79,22 +79,18 @@ record CodecHandles(
     }
   }
 
-  private static final MethodHandle ENCODE =
-      findVirtual(Codec.class, "encode", void.class, Object.class, Encoder.class);
-  private static final MethodHandle DECODE =
-      findVirtual(Codec.class, "decode", Object.class, Decoder.class);
   private static final byte[] TEMPLATE = readTemplate();
 
   static CodecHandles ofCodec(Codec<?> codec, Class<?> type) {
     return new CodecHandles(
-            ENCODE.bindTo(codec),
-            DECODE.bindTo(codec),
+            InlinedCodecs.createWriter(codec),
+            InlinedCodecs.createReader(codec),
             codec::getSchema,
             schema -> {
               Codec<?> row = RowLayout.deriveCodec(codec, schema);
               return row == null ? null : ofCodec(row, type);
             },
-            () -> ENCODE.bindTo(DryRun.deriveCodec(codec)))
+            () -> InlinedCodecs.createWriter(DryRun.deriveCodec(codec)))
         .convertTo(type);
   }
 
@@ -225,7 +221,7 @@ record CodecHandles(
     }
   }
 
-  private static MethodHandle findVirtual(
+  static MethodHandle findVirtual(
       Class<?> owner, String name, Class<?> returnType, Class<?>... parameterTypes) {
     try {
       return MethodHandles.lookup()

@@ -1,5 +1,6 @@
 package dev.ebb.api.codec;
 
+import java.util.Objects;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -16,6 +17,18 @@ import org.jspecify.annotations.Nullable;
 final class ContainerCodecs {
   private ContainerCodecs() {}
 
+  /** Writes whether {@code value} is present, and returns that. */
+  static boolean writePresence(@Nullable Object value, Encoder encoder) {
+    Primitives.writeBoolean(value != null, encoder);
+    return value != null;
+  }
+
+  static void requireValue(String location, @Nullable Object value) {
+    if (value == null) {
+      throw new NullPointerException(location + " is null, but is not declared @Nullable");
+    }
+  }
+
   record NullableCodec<T>(Codec<T> codec) implements Codec<@Nullable T> {
     @Override
     public Schema getSchema() {
@@ -24,9 +37,8 @@ final class ContainerCodecs {
 
     @Override
     public void encode(@Nullable T value, Encoder encoder) {
-      Primitives.writeBoolean(value != null, encoder);
-      if (value != null) {
-        codec.encode(value, encoder);
+      if (writePresence(value, encoder)) {
+        codec.encode(Objects.requireNonNull(value), encoder);
       }
     }
 
@@ -57,9 +69,7 @@ final class ContainerCodecs {
 
     @Override
     public void encode(T value, Encoder encoder) {
-      if (value == null) {
-        throw new NullPointerException(location + " is null, but is not declared @Nullable");
-      }
+      requireValue(location, value);
       codec.encode(value, encoder);
     }
 
