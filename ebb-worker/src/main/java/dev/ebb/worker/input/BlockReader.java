@@ -18,8 +18,6 @@ import dev.ebb.worker.topic.SourceBatch;
 import dev.ebb.worker.topic.SourcePayload;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import java.util.Collections;
-import java.util.Iterator;
 import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.zip.CRC32C;
@@ -34,7 +32,9 @@ public final class BlockReader {
   private final Block block;
   private final BatchDecoder batchDecoder;
   private final Decoder handoffs = new Decoder(Bytes.EMPTY);
-  private Iterator<Message> messages = Collections.emptyIterator();
+  private List<Message> messages = List.of();
+  private int nextMessageIndex;
+  private int messageCount;
 
   /** Null unless {@link #messages} has further records whose sender the chain must know. */
   private @Nullable BatchSender sender;
@@ -104,7 +104,7 @@ public final class BlockReader {
     while (count < maxCount) {
       if (sender != null) {
         return count > 0 ? count : offerSenderRecords(sender, executor, maxCount);
-      } else if (messages.hasNext()) {
+      } else if (hasNextMessage()) {
         offerNextMessage(executor);
         count++;
       } else if (handoffs.getRemaining() > 0) {
@@ -137,16 +137,20 @@ public final class BlockReader {
   private int offerSenderRecords(BatchSender current, ChainExecutor executor, int maxCount) {
     executor.offerSender(current);
     int count = 0;
-    for (; count < maxCount && messages.hasNext(); count++) {
+    for (; count < maxCount && hasNextMessage(); count++) {
       offerNextMessage(executor);
     }
-    sender = messages.hasNext() ? current : null;
+    sender = hasNextMessage() ? current : null;
     return count;
+  }
+
+  private boolean hasNextMessage() {
+    return nextMessageIndex < messageCount;
   }
 
   /** A retry without a producer id has nothing in common with the original but its content. */
   private void offerNextMessage(ChainExecutor executor) {
-    Message message = messages.next();
+    Message message = messages.get(nextMessageIndex++);
     if (anonymousCounts != null) {
       long contentHash =
           Origin.ANONYMOUS_PRODUCER.createPosition(
@@ -219,7 +223,9 @@ public final class BlockReader {
     }
     try {
       List<Message> decoded = batchDecoder.decodeBatch(payload);
-      messages = decoded.iterator();
+      messages = decoded;
+      nextMessageIndex = 0;
+      messageCount = decoded.size();
       if (content == null
           && executor.tracksProducers()
           && !decoded.isEmpty()

@@ -1,6 +1,6 @@
 package dev.ebb.worker.output;
 
-import dev.ebb.api.codec.Decoder;
+import java.util.Arrays;
 import dev.ebb.api.codec.Encoder;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,6 +11,7 @@ import java.util.List;
  */
 final class OpenHandoffs {
   private static final int MAX_RETAINED_BYTES = 128 << 10;
+  private static final int INTS_PER_RECORD = 3;
 
   @FunctionalInterface
   interface ChannelTable {
@@ -20,40 +21,46 @@ final class OpenHandoffs {
   /** Each record after its length. */
   private Encoder records = new Encoder();
 
-  /** Each record's target chain, target shard and size, as ints. */
-  private Encoder headers = new Encoder();
+  /** Each record's target chain, target shard and end in {@link #records}. */
+  private int[] headers = {};
+
+  private int headerCount;
 
   void addRecord(int targetChain, int targetShard, Encoder record) {
-    int offset = records.getSize();
     records.writeVarLong(record.getSize());
     records.writeRaw(record.getArray(), 0, record.getSize());
-    headers.writeInt(targetChain);
-    headers.writeInt(targetShard);
-    headers.writeInt(records.getSize() - offset);
+    int index = headerCount;
+    if (index == headers.length) {
+      headers = Arrays.copyOf(headers, 2 * index + INTS_PER_RECORD);
+    }
+    headers[index] = targetChain;
+    headers[index + 1] = targetShard;
+    headers[index + 2] = records.getSize();
+    headerCount = index + INTS_PER_RECORD;
   }
 
   /** Moves the records to their channels, and returns those in the order of their first records. */
   List<Channel> distributeRecords(ChannelTable table) {
     var channels = new ArrayList<Channel>();
-    for (var decoder = new Decoder(headers.asBytes()); decoder.getRemaining() > 0; ) {
-      Channel channel = table.getChannel(decoder.readInt(), decoder.readInt());
-      if (channel.reserveBytes(decoder.readInt())) {
+    for (int index = 0, start = 0; index < headerCount; index += INTS_PER_RECORD) {
+      Channel channel = table.getChannel(headers[index], headers[index + 1]);
+      if (channel.reserveBytes(headers[index + 2] - start)) {
         channels.add(channel);
       }
+      start = headers[index + 2];
     }
-    int offset = 0;
-    for (var decoder = new Decoder(headers.asBytes()); decoder.getRemaining() > 0; ) {
-      Channel channel = table.getChannel(decoder.readInt(), decoder.readInt());
-      int size = decoder.readInt();
-      channel.appendRecord(records.getArray(), offset, size);
-      offset += size;
+    for (int index = 0, start = 0; index < headerCount; index += INTS_PER_RECORD) {
+      table
+          .getChannel(headers[index], headers[index + 1])
+          .appendRecord(records.getArray(), start, headers[index + 2] - start);
+      start = headers[index + 2];
     }
-    if (records.getSize() + headers.getSize() > MAX_RETAINED_BYTES) {
+    if (records.getSize() + Integer.BYTES * headerCount > MAX_RETAINED_BYTES) {
       records = new Encoder();
-      headers = new Encoder();
+      headers = new int[0];
     }
     records.clear();
-    headers.clear();
+    headerCount = 0;
     return channels;
   }
 }
