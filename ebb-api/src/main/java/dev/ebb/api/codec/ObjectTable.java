@@ -15,14 +15,21 @@ final class ObjectTable {
   /** Bounds an encoding without references, which is exponential for some graphs. */
   private static final int MAX_UNSHARED_OBJECT_COUNT = 1 << 24;
 
+  /** Scanning so few entries costs less than the first identity hash of a new object. */
+  private static final int MAX_SCANNED_COUNT = 8;
+
   /** A written object. One that is declared with several types has an entry for each. */
   static final class Entry {
-    final Object codec;
     final int index;
-    @Nullable Entry previous;
     boolean isComplete;
+    private final @Nullable Object value;
+    private final Object codec;
 
-    private Entry(Object codec, int index) {
+    /** The next entry to scan: an earlier one, and in the hash table one of the same value. */
+    private @Nullable Entry previous;
+
+    private Entry(@Nullable Object value, Object codec, int index) {
+      this.value = value;
       this.codec = codec;
       this.index = index;
     }
@@ -84,6 +91,10 @@ final class ObjectTable {
 
   private final List<@Nullable Object> decodedObjects = new ArrayList<>();
   private @Nullable IdentityHashMap<Object, Entry> entries;
+
+  /** The latest of the entries that {@link #entries} does not have. */
+  private @Nullable Entry lastScanned;
+
   private int writtenCount;
   private int depth;
 
@@ -108,21 +119,20 @@ final class ObjectTable {
     return encoder;
   }
 
-  @SuppressWarnings("ReferenceEquality")
   @Nullable Entry findEntry(Object value, Object codec) {
-    Entry entry = entries == null ? null : entries.get(value);
-    while (entry != null && entry.codec != codec) {
-      entry = entry.previous;
-    }
-    return entry;
+    Entry entry = scanEntries(lastScanned, value, codec);
+    return entry != null || entries == null ? entry : scanEntries(entries.get(value), value, codec);
   }
 
   /** Counts a written object. Only a {@code sharedValue} can be found again. */
   Entry addEntry(@Nullable Object sharedValue, Object codec) {
-    var entry = new Entry(codec, writtenCount++);
-    if (isSharing && sharedValue != null) {
+    var entry = new Entry(sharedValue, codec, writtenCount++);
+    if (isSharing && sharedValue != null && writtenCount <= MAX_SCANNED_COUNT) {
+      entry.previous = lastScanned;
+      lastScanned = entry;
+    } else if (isSharing && sharedValue != null) {
       if (entries == null) {
-        entries = new IdentityHashMap<>(4);
+        entries = new IdentityHashMap<>();
       }
       entry.previous = entries.put(sharedValue, entry);
     } else if (writtenCount > MAX_UNSHARED_OBJECT_COUNT) {
@@ -167,5 +177,14 @@ final class ObjectTable {
 
   void exitLevel() {
     depth--;
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private static @Nullable Entry scanEntries(@Nullable Entry first, Object value, Object codec) {
+    Entry entry = first;
+    while (entry != null && (entry.value != value || entry.codec != codec)) {
+      entry = entry.previous;
+    }
+    return entry;
   }
 }

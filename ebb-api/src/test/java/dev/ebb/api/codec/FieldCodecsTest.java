@@ -285,6 +285,19 @@ class FieldCodecsTest {
   }
 
   @Test
+  void keepsEachOfManySharedObjects() {
+    var root = new Node();
+    for (int index = 0; index < 20; index++) {
+      root.children.add(new Node());
+    }
+    root.children.addAll(List.copyOf(root.children));
+
+    List<Node> copies = copyValue(Codecs.ofFields(Node.class), root).children;
+
+    assertThat(copies.subList(0, 20)).doesNotHaveDuplicates().isEqualTo(copies.subList(20, 40));
+  }
+
+  @Test
   void separatesFieldsThatShareAnImmutableContainer() {
     record Sides(List<String> buys, List<String> sells) {}
     Sides copy = copyValue(Codecs.ofFields(Sides.class), new Sides(List.of(), List.of()));
