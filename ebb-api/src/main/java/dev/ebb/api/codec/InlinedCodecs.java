@@ -17,7 +17,8 @@ final class InlinedCodecs {
   private static final MethodHandle REQUIRE_VALUE =
       findStatic(ContainerCodecs.class, "requireValue", void.class, String.class, Object.class);
   private static final MethodHandle WRITE_PRESENCE =
-      findStatic(ContainerCodecs.class, "writePresence", boolean.class, Object.class, Encoder.class);
+      findStatic(
+          ContainerCodecs.class, "writePresence", boolean.class, Object.class, Encoder.class);
   private static final MethodHandle READ_PRESENCE =
       findStatic(Primitives.class, "readBoolean", boolean.class, Decoder.class);
 

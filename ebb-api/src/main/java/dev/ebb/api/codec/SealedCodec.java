@@ -51,6 +51,10 @@ final class SealedCodec implements Codec<Object> {
     return subtypes[tag].codec.get().decode(decoder);
   }
 
+  List<Subtype> listSubtypes() {
+    return List.of(subtypes);
+  }
+
   @Override
   public Schema getSchema() {
     return new Schema.UnionOf(

@@ -7,12 +7,13 @@ import dev.ebb.api.codec.Encoder;
 import dev.ebb.api.codec.Schema;
 import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.runtime.keyed.BatchKeys;
-import dev.ebb.runtime.packing.RecordPacker;
-import dev.ebb.runtime.packing.UnpackedRecords;
+import dev.ebb.runtime.packing.BatchPacker;
+import dev.ebb.runtime.packing.compat.EarlierBatches;
 import dev.ebb.runtime.schema.Schemas;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -29,8 +30,8 @@ final class OutputPort {
   /** An object's header, and its slot in a batch. */
   private static final int RECORD_OVERHEAD_BYTES = 32;
 
-  /** Any other header counts the unpacked records that follow, as release 0.1.0 logged them. */
-  private static final long PACKED_HEADER = 1L << Integer.SIZE;
+  /** Precedes the batch of a {@link BatchPacker}. Earlier releases and {@link PrefixCounts} have smaller headers. */
+  private static final long BATCH_HEADER = 3L << Integer.SIZE;
 
   private final List<Partitioner> routers = new ArrayList<>();
   private final ChainContext chain;
@@ -49,6 +50,7 @@ final class OutputPort {
   private long estimatedBytes;
   private long lastCallNumber = -1;
   private int sizeBeforeLastCall;
+  private @Nullable BatchPacker packer;
 
   OutputPort(ChainContext chain) {
     this.chain = chain;
@@ -144,37 +146,26 @@ final class OutputPort {
 
   /** Appends the batch so far, unless no stage reads it. */
   void encodeBatch(Encoder encoder) {
-    Codec<Object> codec = findCodec();
-    if (codec == null || size == 0) {
+    if (routers.isEmpty() || size == 0) {
       encoder.writeVarLong(0);
       return;
     }
-    RecordPacker packer = RecordPacker.getEmptyPacker();
-    for (int index = 0; index < size; index++) {
-      packer.addRecord(codec, records[index]);
-    }
-    encoder.writeVarLong(PACKED_HEADER);
-    packer.writeRecords(encoder);
+    encoder.writeVarLong(BATCH_HEADER);
+    getPacker().writeBatch(records, size, encoder);
   }
 
   /** Adds what {@link #encodeBatch} wrote, without keys, and returns the number of records. */
   int decodeBatch(Decoder decoder, LongSupplier nextPosition) {
+    int previousCount = size;
+    Consumer<Object> consumer =
+        record -> add(record, BatchKeys.NO_KEY, nextPosition.getAsLong(), 0);
     long header = decoder.readVarLong();
-    if (header != PACKED_HEADER) {
-      int recordCount = Math.toIntExact(header);
-      for (int index = 0; index < recordCount; index++) {
-        addDecodedRecord(decoder, nextPosition);
-      }
-      return recordCount;
+    if (header == BATCH_HEADER) {
+      getPacker().readBatch(decoder, consumer);
+    } else if (header != 0) {
+      EarlierBatches.readBatch(header, decoder, routers.getFirst().getCodec(), consumer);
     }
-    UnpackedRecords unpacked = UnpackedRecords.readRecords(decoder);
-    int recordCount = unpacked.getRecordCount();
-    var encodedRecords = new Decoder(unpacked.getRecords(0, recordCount));
-    for (int index = 0; index < recordCount; index++) {
-      encodedRecords.readLength();
-      addDecodedRecord(encodedRecords, nextPosition);
-    }
-    return recordCount;
+    return size - previousCount;
   }
 
   void routeBatch() {
@@ -205,12 +196,11 @@ final class OutputPort {
     return dryRun;
   }
 
-  private void addDecodedRecord(Decoder decoder, LongSupplier nextPosition) {
-    add(
-        routers.getFirst().getCodec().decode(decoder),
-        BatchKeys.NO_KEY,
-        nextPosition.getAsLong(),
-        0);
+  private BatchPacker getPacker() {
+    if (packer == null) {
+      packer = new BatchPacker(routers.getFirst().getCodec());
+    }
+    return packer;
   }
 
   private void grow() {

@@ -22,7 +22,7 @@ final class CellJoiner {
   /** The bytes of each number, or the range of each text in {@link #texts}. */
   private final long[][] columns = new long[MAX_COLUMN_COUNT][CHUNK_RECORD_COUNT];
 
-  /** All bits for a column of words, so that its cells count as eight bytes. */
+  /** The bits of a cell of a fixed width, so that its leading zeros count. */
   private final long[] lengthMasks = new long[MAX_COLUMN_COUNT];
 
   /** The texts of all columns, each after its length. */
@@ -63,19 +63,30 @@ final class CellJoiner {
 
   private void readColumn(Decoder input, int column, int count, int maxBytes) {
     long[] cells = columns[column];
-    ColumnKind kind = KINDS[checkRange(input.readByte(), KINDS.length - 1)];
+    int code = input.readByte();
+    ColumnKind kind = KINDS[checkRange(code & ~ColumnKind.DELTA_FLAG, KINDS.length - 1)];
     switch (kind) {
-      case VARINT -> NumberColumn.readColumn(input, cells, count);
-      case DELTA -> DeltaColumn.readColumn(input, cells, count);
       case WORD -> WordColumn.readColumn(input, cells, count);
       case DECIMAL -> DecimalColumn.readColumn(input, cells, count);
       case TEXT -> TextColumn.readColumn(input, cells, count, texts, maxBytes);
+      default -> {
+        if ((code & ColumnKind.DELTA_FLAG) != 0) {
+          DeltaColumn.readColumn(input, cells, count);
+        } else {
+          NumberColumn.readColumn(input, cells, count);
+        }
+      }
     }
-    lengthMasks[column] = kind.hasWords() ? -1 : 0;
+    long lengthMask = kind.width == 0 ? 0 : -1L >>> (Long.SIZE - Byte.SIZE * kind.width);
+    lengthMasks[column] = lengthMask;
     if (kind == ColumnKind.TEXT) {
       textColumnBits |= 1 << column;
-    } else if (!kind.hasWords()) {
+    } else if (kind == ColumnKind.VARINT) {
       encodeVarints(cells, count);
+    } else {
+      for (int index = 0; index < count; index++) {
+        cells[index] &= lengthMask;
+      }
     }
   }
 

@@ -3,15 +3,16 @@ package dev.ebb.runtime.packing;
 import static dev.ebb.runtime.packing.RecordPacker.CHUNK_RECORD_COUNT;
 
 import dev.ebb.api.codec.Encoder;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Takes cells from the start of a chunk's records, one column at a time. It guesses each column's
- * kind from a sample. A wrong guess costs only space, since a record that has no such cell keeps
- * its remaining bytes as its tail.
+ * Takes cells from the start of a chunk's records, one column at a time. Unless it is given a
+ * column's kind, it guesses that from a sample. A wrong kind costs only space, since a record that
+ * has no such cell keeps its remaining bytes as its tail.
  *
- * <p>The arrays of the <em>active</em> records, which may have further cells, are dense, so that the
- * loop over a column has no indirection and no branch.
+ * <p>The arrays of the <em>active</em> records, which may have further cells, are dense, so that
+ * the loop over a column has no indirection and no branch.
  */
 final class CellSplitter {
   static final int MAX_COLUMN_COUNT = 32;
@@ -22,6 +23,7 @@ final class CellSplitter {
   /** The numbers that a long record may have before each text. */
   private static final int MAX_LEADING_NUMBER_COUNT = 8;
 
+  private static final int MAX_VARINT_BITS = 56;
   private static final int SAMPLE_COUNT = 16;
 
   /** Shorter text cannot be told from small numbers, and packs as well as they do. */
@@ -48,7 +50,14 @@ final class CellSplitter {
    * Appends the columns of {@code count} records from {@code first} on, and returns their number.
    * Eight bytes of {@code array} must follow the last record.
    */
-  int writeColumns(byte[] array, int[] recordStarts, int[] recordEnds, int first, int count, Encoder output) {
+  int writeColumns(
+      byte[] array,
+      int[] recordStarts,
+      int[] recordEnds,
+      int first,
+      int count,
+      List<ColumnKind> leadingKinds,
+      Encoder output) {
     System.arraycopy(recordStarts, first, cursors, 0, count);
     System.arraycopy(recordEnds, first, ends, 0, count);
     for (int row = 0; row < count; row++) {
@@ -58,6 +67,10 @@ final class CellSplitter {
     columnCount = 0;
     int numberCount = 0;
     while (activeCount >= NumberColumn.MIN_PACKED_COUNT && columnCount < MAX_COLUMN_COUNT) {
+      if (columnCount < leadingKinds.size()) {
+        writeColumn(array, refineKind(array, leadingKinds.get(columnCount)), output);
+        continue;
+      }
       ColumnKind kind = guessKind(array);
       if (kind == null) {
         retainRecords(Integer.MAX_VALUE);
@@ -74,12 +87,12 @@ final class CellSplitter {
   }
 
   @SuppressWarnings("EnumOrdinal")
-  private void writeColumn(byte[] array, ColumnKind guessedKind, Encoder output) {
+  private void writeColumn(byte[] array, ColumnKind kind, Encoder output) {
     boolean isComplete =
-        switch (guessedKind) {
-          case VARINT, DELTA -> takeVarints(array);
-          case WORD, DECIMAL -> takeWords(array);
+        switch (kind) {
+          case VARINT -> takeVarints(array);
           case TEXT -> takeTexts(array);
+          default -> takeFixedCells(array, kind.width);
         };
     if (!isComplete) {
       removeRecordsWithoutCell();
@@ -88,15 +101,33 @@ final class CellSplitter {
     cursors = nextCursors;
     nextCursors = previousCursors;
     columnCount++;
-    ColumnKind kind = guessedKind == ColumnKind.VARINT && DeltaColumn.savesSpace(cells, activeCount) ? ColumnKind.DELTA : guessedKind;
+    int kindOffset = output.getSize();
     output.writeByte(kind.ordinal());
     switch (kind) {
-      case VARINT -> NumberColumn.writeColumn(cells, activeCount, output);
-      case DELTA -> DeltaColumn.writeColumn(cells, activeCount, output);
       case WORD -> WordColumn.writeColumn(cells, activeCount, output);
       case DECIMAL -> DecimalColumn.writeColumn(cells, activeCount, output);
       case TEXT -> TextColumn.writeColumn(array, cells, activeCount, output);
+      default -> {
+        if (DeltaColumn.savesSpace(cells, activeCount)) {
+          output.getArray()[kindOffset] |= ColumnKind.DELTA_FLAG;
+          DeltaColumn.writeColumn(cells, activeCount, output);
+        } else {
+          NumberColumn.writeColumn(cells, activeCount, output);
+        }
+      }
     }
+  }
+
+  /** A double may have many decimal places, and a long may be a hash. */
+  private ColumnKind refineKind(byte[] array, ColumnKind declaredKind) {
+    return switch (declaredKind) {
+      case DECIMAL -> guessKind(array) == ColumnKind.DECIMAL ? declaredKind : ColumnKind.WORD;
+      case INT64 ->
+          Words.countBits(Math.abs(Words.getWord(array, cursors[0]))) > MAX_VARINT_BITS
+              ? ColumnKind.WORD
+              : declaredKind;
+      default -> declaredKind;
+    };
   }
 
   /**
@@ -123,7 +154,8 @@ final class CellSplitter {
         decimalCount += DecimalColumn.countPlaces(word) == DecimalColumn.NOT_DECIMAL ? 0 : 1;
         int length = Words.getVarintLength(word);
         overlongCount += length > Long.BYTES ? 1 : 0;
-        lostMatchCount += Boolean.compare(before == previousBefore, before - length == previousAfter);
+        lostMatchCount +=
+            Boolean.compare(before == previousBefore, before - length == previousAfter);
         previousBefore = before;
         previousAfter = before - length;
       }
@@ -137,14 +169,17 @@ final class CellSplitter {
     if (2 * decimalCount > sampleCount) {
       return ColumnKind.DECIMAL;
     }
-    return 4 * Math.max(overlongCount, lostMatchCount) > sampleCount ? ColumnKind.WORD : ColumnKind.VARINT;
+    return 4 * Math.max(overlongCount, lostMatchCount) > sampleCount
+        ? ColumnKind.WORD
+        : ColumnKind.VARINT;
   }
 
   private static boolean startsText(byte[] array, int cursor, int end) {
     long range = findText(array, cursor, end);
     int length = TextColumn.getLength(range);
     return length >= MIN_TEXT_BYTES
-        && Words.isPrintable(Words.getWord(array, TextColumn.getOffset(range)), Math.min(length, Long.BYTES));
+        && Words.isPrintable(
+            Words.getWord(array, TextColumn.getOffset(range)), Math.min(length, Long.BYTES));
   }
 
   /** Returns the range of the bytes whose length is at {@code cursor}, if they can be a text. */
@@ -182,13 +217,18 @@ final class CellSplitter {
   }
 
   /** Like {@link #takeVarints}. */
-  private boolean takeWords(byte[] array) {
+  private boolean takeFixedCells(byte[] array, int width) {
+    int[] cursors = this.cursors;
+    int[] nextCursors = this.nextCursors;
+    int[] ends = this.ends;
+    long[] cells = this.cells;
+    int shift = Long.SIZE - Byte.SIZE * width;
     int allFailures = 0;
     for (int index = 0, count = activeCount; index < count; index++) {
       int cursor = cursors[index];
-      int failure = ends[index] - cursor - Long.BYTES;
-      cells[index] = Words.getWord(array, cursor);
-      nextCursors[index] = (cursor + Long.BYTES) | (failure & Integer.MIN_VALUE);
+      int failure = ends[index] - cursor - width;
+      cells[index] = Words.getWord(array, cursor) << shift >> shift;
+      nextCursors[index] = (cursor + width) | (failure & Integer.MIN_VALUE);
       allFailures |= failure;
     }
     return allFailures >= 0;
@@ -200,7 +240,9 @@ final class CellSplitter {
       long range = findText(array, cursors[index], ends[index]);
       cells[index] = range;
       nextCursors[index] =
-          range == TextColumn.ABSENT ? cursors[index] : TextColumn.getOffset(range) + TextColumn.getLength(range);
+          range == TextColumn.ABSENT
+              ? cursors[index]
+              : TextColumn.getOffset(range) + TextColumn.getLength(range);
     }
     return true;
   }

@@ -2,23 +2,31 @@ package dev.ebb.runtime.packing;
 
 /** What the cells of a column are, and how they are coded. The ordinals are stored. */
 enum ColumnKind {
-  /** A {@link NumberColumn} of varints in their shortest form, of at most eight bytes. */
-  VARINT,
+  /** Numbers that are varints in their shortest form, of at most eight bytes. */
+  VARINT(0),
 
-  /** A {@link WordColumn} of eight bytes each. */
-  WORD,
+  /** See {@link WordColumn}. */
+  WORD(Long.BYTES),
 
-  /** A {@link TextColumn} of bytes that follow their length. */
-  TEXT,
+  /** See {@link TextColumn}. */
+  TEXT(0),
 
-  /** A {@link DecimalColumn} of eight bytes each. */
-  DECIMAL,
+  /** See {@link DecimalColumn}. */
+  DECIMAL(Long.BYTES),
 
-  /** A {@link DeltaColumn} of the cells of {@link #VARINT}. */
-  DELTA;
+  // Signed numbers of a fixed width.
+  INT8(Byte.BYTES),
+  INT16(Short.BYTES),
+  INT32(Integer.BYTES),
+  INT64(Long.BYTES);
 
-  /** Returns whether each cell has eight bytes. */
-  boolean hasWords() {
-    return this == WORD || this == DECIMAL;
+  /** Added to the ordinal if numbers are a {@link DeltaColumn}, and not a {@link NumberColumn}. */
+  static final int DELTA_FLAG = 0x40;
+
+  /** The bytes of each cell, or 0 if those vary. */
+  final int width;
+
+  ColumnKind(int width) {
+    this.width = width;
   }
 }

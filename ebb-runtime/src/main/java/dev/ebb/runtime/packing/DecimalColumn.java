@@ -22,7 +22,9 @@ final class DecimalColumn {
   static int countPlaces(long word) {
     double magnitude = Math.abs(Double.longBitsToDouble(word));
     for (int places = 0;
-        places < SCALES.length && magnitude >= MIN_MAGNITUDE && magnitude * SCALES[places] < MAX_SCALED_MAGNITUDE;
+        places < SCALES.length
+            && magnitude >= MIN_MAGNITUDE
+            && magnitude * SCALES[places] < MAX_SCALED_MAGNITUDE;
         places++) {
       if (restoreWord(scaleWord(word, SCALES[places]), SCALES[places]) == word) {
         return places;

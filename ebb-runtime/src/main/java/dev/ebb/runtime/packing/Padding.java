@@ -1,8 +1,8 @@
 package dev.ebb.runtime.packing;
 
-import java.util.Arrays;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
+import java.util.Arrays;
 
 /**
  * Pads packed data to a share of its unpacked size. A constant column takes no space, so limits on

@@ -1,10 +1,11 @@
 package dev.ebb.runtime.packing;
 
-import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * Compresses encoded records, in whose numbers zstd finds few repeats. A {@link CellSplitter}
@@ -68,12 +69,22 @@ public final class RecordPacker {
 
   /** Appends the packed form of the added records. The packer must not be used afterwards. */
   public void writeRecords(Encoder output) {
+    writeRecords(List.of(), /* expansionFactor= */ 1, output);
+  }
+
+  /**
+   * Like {@link #writeRecords(Encoder)}, for records that start with cells of known kinds.
+   *
+   * @param expansionFactor divides the size by which the result is padded
+   */
+  void writeRecords(List<ColumnKind> leadingKinds, int expansionFactor, Encoder output) {
     records.extend(Long.BYTES); // The last cell is read as a whole word.
     output.writeVarLong(recordCount);
     output.writeVarLong(recordBytes);
-    int minEndOffset = Padding.computeMinEndOffset(output, recordCount + recordBytes);
+    int minEndOffset =
+        Padding.computeMinEndOffset(output, (recordCount + recordBytes) / expansionFactor);
     for (int first = 0; first < recordCount; first += CHUNK_RECORD_COUNT) {
-      writeChunk(first, Math.min(recordCount - first, CHUNK_RECORD_COUNT), output);
+      writeChunk(first, Math.min(recordCount - first, CHUNK_RECORD_COUNT), leadingKinds, output);
     }
     Padding.writePadding(output, minEndOffset);
     if (records.getArray().length + (long) Long.BYTES * ends.length > MAX_RETAINED_BYTES) {
@@ -91,10 +102,11 @@ public final class RecordPacker {
     recordBytes += end - start;
   }
 
-  private void writeChunk(int first, int count, Encoder output) {
+  private void writeChunk(int first, int count, List<ColumnKind> leadingKinds, Encoder output) {
     byte[] array = records.getArray();
     columns.clear();
-    output.writeByte(splitter.writeColumns(array, starts, ends, first, count, columns));
+    output.writeByte(
+        splitter.writeColumns(array, starts, ends, first, count, leadingKinds, columns));
     for (int row = 0; row < count; row++) {
       int tailLength = ends[first + row] - splitter.tailOffsets[row];
       tailLengths[row] = tailLength;

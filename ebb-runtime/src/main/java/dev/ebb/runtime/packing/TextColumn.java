@@ -101,17 +101,21 @@ final class TextColumn {
     }
     long hash = (Words.getWord(array, offset) + length) * HASH_MULTIPLIER;
     hash = Long.rotateLeft(hash, 29) ^ Words.getWord(array, offset + (length - Long.BYTES) / 2);
-    hash = Long.rotateLeft(hash * HASH_MULTIPLIER, 29) ^ Words.getWord(array, offset + length - Long.BYTES);
+    hash =
+        Long.rotateLeft(hash * HASH_MULTIPLIER, 29)
+            ^ Words.getWord(array, offset + length - Long.BYTES);
     return hash * HASH_MULTIPLIER;
   }
 
   private static boolean isEqual(byte[] array, long first, long second) {
     int length = getLength(first);
     return length == getLength(second)
-        && (length <= 0 || countEqualBytes(array, getOffset(first), getOffset(second), length) == length);
+        && (length <= 0
+            || countEqualBytes(array, getOffset(first), getOffset(second), length) == length);
   }
 
-  private static int countEqualBytes(byte[] array, int firstOffset, int secondOffset, int maxCount) {
+  private static int countEqualBytes(
+      byte[] array, int firstOffset, int secondOffset, int maxCount) {
     for (int count = 0; count < maxCount; count += Long.BYTES) {
       long difference =
           Words.getWord(array, firstOffset + count) ^ Words.getWord(array, secondOffset + count);
@@ -122,7 +126,8 @@ final class TextColumn {
     return maxCount;
   }
 
-  private static void writeTexts(byte[] array, long[] ranges, int count, long[] scratch, Encoder output) {
+  private static void writeTexts(
+      byte[] array, long[] ranges, int count, long[] scratch, Encoder output) {
     int prefixOffset = 0;
     int prefixLength = -1;
     for (int row = 0; row < count; row++) {
@@ -132,7 +137,9 @@ final class TextColumn {
         prefixOffset = getOffset(ranges[row]);
         prefixLength = length;
       } else if (length > 0) {
-        prefixLength = countEqualBytes(array, prefixOffset, getOffset(ranges[row]), Math.min(length, prefixLength));
+        prefixLength =
+            countEqualBytes(
+                array, prefixOffset, getOffset(ranges[row]), Math.min(length, prefixLength));
       }
     }
     prefixLength = Math.max(prefixLength, 0);
@@ -152,7 +159,8 @@ final class TextColumn {
     }
   }
 
-  private static boolean tryParseSuffixes(byte[] array, long[] ranges, int count, int prefixLength, long[] numbers) {
+  private static boolean tryParseSuffixes(
+      byte[] array, long[] ranges, int count, int prefixLength, long[] numbers) {
     for (int row = 0; row < count; row++) {
       int start = getOffset(ranges[row]) + prefixLength;
       int digitCount = getLength(ranges[row]) - prefixLength;
@@ -172,7 +180,8 @@ final class TextColumn {
     return true;
   }
 
-  private static void readTexts(Decoder input, long[] ranges, int count, Encoder cells, int maxBytes) {
+  private static void readTexts(
+      Decoder input, long[] ranges, int count, Encoder cells, int maxBytes) {
     NumberColumn.readColumn(input, ranges, count);
     Bytes prefix = input.readBytes();
     long[] numbers = input.readByte() == 0 ? null : new long[count];

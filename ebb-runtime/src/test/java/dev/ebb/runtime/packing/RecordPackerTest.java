@@ -1,17 +1,17 @@
 package dev.ebb.runtime.packing;
 
-import org.jspecify.annotations.Nullable;
-import java.util.List;
-import dev.ebb.api.codec.Codecs;
-import dev.ebb.api.codec.Codec;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.codec.Codec;
+import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.DecodingException;
 import dev.ebb.api.codec.Encoder;
+import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class RecordPackerTest {

@@ -1,10 +1,10 @@
 package dev.ebb.worker.format;
 
-import dev.ebb.runtime.packing.DeltaColumn;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.io.Network;
+import dev.ebb.runtime.packing.DeltaColumn;
 import dev.ebb.runtime.packing.NumberColumn;
 import dev.ebb.runtime.packing.Padding;
 import dev.ebb.runtime.packing.RecordPacker;

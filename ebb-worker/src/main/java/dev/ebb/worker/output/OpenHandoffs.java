@@ -1,8 +1,8 @@
 package dev.ebb.worker.output;
 
-import java.util.Arrays;
 import dev.ebb.api.codec.Encoder;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
