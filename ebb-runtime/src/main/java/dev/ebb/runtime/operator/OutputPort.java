@@ -30,7 +30,10 @@ final class OutputPort {
   /** An object's header, and its slot in a batch. */
   private static final int RECORD_OVERHEAD_BYTES = 32;
 
-  /** Precedes the batch of a {@link BatchPacker}. Earlier releases and {@link PrefixCounts} have smaller headers. */
+  /**
+   * Precedes the batch of a {@link BatchPacker}. Earlier releases and {@link PrefixCounts} have
+   * smaller headers.
+   */
   private static final long BATCH_HEADER = 3L << Integer.SIZE;
 
   private final List<Partitioner> routers = new ArrayList<>();

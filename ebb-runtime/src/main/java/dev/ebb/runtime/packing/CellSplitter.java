@@ -23,6 +23,9 @@ final class CellSplitter {
   /** The numbers that a long record may have before each text. */
   private static final int MAX_LEADING_NUMBER_COUNT = 8;
 
+  /** What may follow a record's last array, such as the rest of a message. */
+  private static final int MAX_TRAILING_BYTES = 16;
+
   private static final int MAX_VARINT_BITS = 56;
   private static final int SAMPLE_COUNT = 16;
 
@@ -73,7 +76,7 @@ final class CellSplitter {
       }
       ColumnKind kind = guessKind(array);
       if (kind == null) {
-        retainRecords(Integer.MAX_VALUE);
+        retainRecords(MAX_NUMERIC_BYTES);
         continue;
       }
       writeColumn(array, kind, output);
@@ -131,8 +134,9 @@ final class CellSplitter {
   }
 
   /**
-   * Returns null if most records have ended. After a real varint, the records' remaining lengths
-   * are at least as alike as before it. Random bytes that are read as a varint make them differ.
+   * Returns null if most records have no further cell. After a real varint, the records' remaining
+   * lengths are at least as alike as before it. Random bytes that are read as a varint make them
+   * differ.
    */
   private @Nullable ColumnKind guessKind(byte[] array) {
     int sampleCount = Math.min(activeCount, SAMPLE_COUNT);
@@ -147,8 +151,11 @@ final class CellSplitter {
     for (int index = 0; index < sampleCount * stride; index += stride) {
       int cursor = cursors[index];
       int before = ends[index] - cursor;
-      endedCount += before == 0 ? 1 : 0;
-      textCount += startsText(array, cursor, ends[index]) ? 1 : 0;
+      if (startsText(array, cursor, ends[index])) {
+        textCount++;
+      } else if (before == 0 || startsFinalArray(array, cursor, before)) {
+        endedCount++;
+      }
       if (before >= Long.BYTES) {
         long word = Words.getWord(array, cursor);
         decimalCount += DecimalColumn.countPlaces(word) == DecimalColumn.NOT_DECIMAL ? 0 : 1;
@@ -172,6 +179,14 @@ final class CellSplitter {
     return 4 * Math.max(overlongCount, lostMatchCount) > sampleCount
         ? ColumnKind.WORD
         : ColumnKind.VARINT;
+  }
+
+  /** Returns whether a length follows that covers nearly all of a long rest. */
+  private static boolean startsFinalArray(byte[] array, int cursor, int remainingBytes) {
+    long length = Words.decodeVarint(Words.isolateVarint(Words.getWord(array, cursor)));
+    return remainingBytes > MAX_NUMERIC_BYTES
+        && length < remainingBytes
+        && length >= remainingBytes - MAX_TRAILING_BYTES;
   }
 
   private static boolean startsText(byte[] array, int cursor, int end) {

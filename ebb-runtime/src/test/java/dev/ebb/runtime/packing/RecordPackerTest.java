@@ -8,6 +8,7 @@ import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.DecodingException;
 import dev.ebb.api.codec.Encoder;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
@@ -115,6 +116,22 @@ class RecordPackerTest {
             });
 
     assertThat(packed).hasSizeLessThan(11 * 1000);
+  }
+
+  @Test
+  void leavesLongBinaryContentWhole() {
+    byte[] content = new byte[300];
+    byte[] packed =
+        packAndVerify(
+            100,
+            record -> {
+              random.nextBytes(content);
+              record.writeVarLong(random.nextInt(1 << 16));
+              record.writeBytes(Bytes.wrap(content));
+            });
+
+    assertThat(Arrays.copyOfRange(packed, packed.length - content.length, packed.length))
+        .isEqualTo(content);
   }
 
   @Test
