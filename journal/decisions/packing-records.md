@@ -54,10 +54,24 @@ even in CPU time, and less traffic between zones. Within one machine it is a los
 - **Wrong guess: the loops were slow through their indirection.** Dense arrays without branches split varints no faster: 40 ns per position before and after, in groups of 2,000.
 - **Joining by column**, with an OR of each word into a zeroed array, took 42 ns per position against 33 by row.
 - **`Long.expand`** in place of shifts keeps the compiler from vectorizing the loop that makes varints.
-- **Inlining null checks** into a record's handles shows no gain in a benchmark of four codecs. In a cluster's profile, encoding a handoff fell from 33 to 23 ns (one pair of runs).
+- **Inlining null checks** into a record's handles shows no gain in a benchmark of four codecs, and none beyond the noise in a cluster's profile. Nor do the plain arrays for a block's messages and open handoffs.
+- **The batch's header** first had the value that `PrefixCounts` uses, which broke every replay of parsed records. Two unit tests and half of the simulation's seeds failed.
 - **Reusing the buffer of decompression** was not built. A `Message` is a view that user code may keep, and the copy takes 9 ns of the 70 for LZ4 and record headers.
 
 Scanning a value's first eight objects, in place of an `IdentityHashMap`, encodes a record with a list in 50; 50; 53 ns instead of 88; 74; 89.
+
+## In a cluster
+
+Three one-core nodes on non-loopback addresses, 300,000 positions/s, every answer checked. The parts are from async-profiler, in ns per event.
+The run before had 8% stolen time, and its repeat did not finish, so the totals of 5,008 against 4,064 and 4,486 prove nothing.
+
+| Part | Before | After |
+| --- | --- | --- |
+| Encoding and packing for the log | 125 | 85; 91 |
+| Handoff: encode, queue, pack, unpack, decode | 334 | 283; 300 |
+| JSON, which did not change | 162 | 140; 145 |
+
+Relative to JSON, the log's part fell by a fifth, and the handoff's did not change. No pipeline with strings was timed in a cluster.
 
 ## Bytes between workers
 
@@ -65,8 +79,8 @@ Three one-core nodes, 300,000 positions/s, 18 shards, without standbys, from the
 
 | Protocol | Bytes per event before | After |
 | --- | --- | --- |
-| `log-append`: 13.5 per position and 1.5 of all else, to two replicas | 30.3 | 30.0 |
-| `handoff` | 9.5 | 9.7 |
+| `log-append`: 13.5 per position and 1.5 of all else, to two replicas | 30.3; 30.3 | 29.7; 29.1 |
+| `handoff` | 10.0; 9.5 | 10.4; 9.5 |
 | `topics`, for forwarding | 0.0 | 0.0 |
 
 **The target of 35 with standbys is missed.** A position's columns are near their entropy within a batch: a truck, a latitude and a longitude take about 67 of its 108 bits.
