@@ -129,6 +129,10 @@ final class StandbyPlacement {
       if (findReadyStandby(route) != null) {
         assignStandby(route, assignment.worker);
       }
+    } else if (assignment != null
+        && !assignment.source.owner().equals(route.owner())
+        && isActive(assignment.source.owner())) {
+      assignStandby(route, assignment.source.owner()); // The source of a migration keeps its store.
     } else {
       assignments.remove(route.task());
     }

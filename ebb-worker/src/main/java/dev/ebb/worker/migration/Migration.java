@@ -66,6 +66,7 @@ final class Migration implements StandbyFeed.Listener {
   private final Task task;
   private final StandbyFeed feed;
   private final Listener listener;
+  private final boolean hadStandby;
   private final long startNanos;
   private State state = State.OFFERING;
   private Cancellable waitTimer = () -> {};
@@ -91,6 +92,7 @@ final class Migration implements StandbyFeed.Listener {
     this.feed = feed;
     this.listener = listener;
     task = owned.getTask();
+    hadStandby = feed.isSeeded();
     startNanos = worker.loop().getNanoTime();
   }
 
@@ -293,9 +295,10 @@ final class Migration implements StandbyFeed.Listener {
     end();
     long endNanos = worker.loop().getNanoTime();
     LOG.info(
-        "Moved {} to {} in {} ms: standby {} ms, last deltas {} ms for {} bytes{}, last commit {}"
+        "Moved {} to {}{} in {} ms: standby {} ms, last deltas {} ms for {} bytes{}, last commit {}"
             + " ms, handover {} ms",
         task.getId(),
+        hadStandby ? "its standby on " : "",
         feed.getHolder().node(),
         toMillis(endNanos - startNanos),
         toMillis(readyNanos - startNanos),

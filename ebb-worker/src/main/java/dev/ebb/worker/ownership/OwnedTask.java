@@ -33,6 +33,7 @@ public final class OwnedTask {
   private @Nullable String checkpoint;
   private @Nullable Checkpoint pendingCheckpoint;
   private @Nullable CheckpointObserver observer;
+  private Runnable closingAction = () -> {};
   private boolean isLocked;
   private boolean isInBackup;
   private boolean isClosed;
@@ -71,6 +72,11 @@ public final class OwnedTask {
 
   public void setCheckpointObserver(@Nullable CheckpointObserver observer) {
     this.observer = observer;
+  }
+
+  /** Sets what runs before the task closes, while its store is still open. */
+  public void setClosingAction(Runnable action) {
+    closingAction = action;
   }
 
   /** Returns whether a backup has locked the task, or awaits the commit of its capture. */
@@ -130,6 +136,7 @@ public final class OwnedTask {
   }
 
   void close() {
+    closingAction.run();
     isClosed = true;
     task.close();
   }

@@ -322,7 +322,7 @@ final class TaskRecovery implements AutoCloseable {
     whenOpened(
         store -> {
           Task task = createTask(store, cut.snapshot());
-          task.getReplay().restrictChangelog(cut.seriesBase());
+          task.getReplay().startFromStandby(cut.seriesBase());
           startReplay(ownership, task);
         },
         () -> {

@@ -14,5 +14,6 @@ record FeedServices(
     WorkerServices worker,
     SeedPacer pacer,
     DeltaBudget budget,
+    Demotions demotions,
     UnaryOperator<Bytes> compressor,
     BooleanSupplier isSaturated) {}

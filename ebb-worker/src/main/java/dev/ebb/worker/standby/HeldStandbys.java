@@ -8,6 +8,7 @@ import dev.ebb.cluster.io.Connection;
 import dev.ebb.cluster.io.Receiver;
 import dev.ebb.cluster.metadata.Command;
 import dev.ebb.cluster.metadata.Ownership;
+import dev.ebb.state.ChangeFeed;
 import dev.ebb.worker.ownership.Promotion;
 import dev.ebb.worker.ownership.TaskTable;
 import dev.ebb.worker.ownership.WorkerServices;
@@ -35,6 +36,7 @@ final class HeldStandbys implements Receiver<StandbyMessage>, Standby.Holder {
 
   private final FeedServices services;
   private final WorkerServices worker;
+  private final StandbyFeeds feeds;
   private final TaskTable table;
   private final WarmUpController warmUp;
   private final ChainWarmUps chainWarmUps;
@@ -43,9 +45,14 @@ final class HeldStandbys implements Receiver<StandbyMessage>, Standby.Holder {
   private List<Route> reportedSources = List.of();
 
   HeldStandbys(
-      FeedServices services, TaskTable table, WarmUpController warmUp, ChainWarmUps chainWarmUps) {
+      FeedServices services,
+      StandbyFeeds feeds,
+      TaskTable table,
+      WarmUpController warmUp,
+      ChainWarmUps chainWarmUps) {
     this.chainWarmUps = chainWarmUps;
     this.services = services;
+    this.feeds = feeds;
     this.table = table;
     this.warmUp = warmUp;
     worker = services.worker();
@@ -142,6 +149,11 @@ final class HeldStandbys implements Receiver<StandbyMessage>, Standby.Holder {
   }
 
   @Override
+  public void resumeFeed(Route previous, ChangeFeed changes) {
+    feeds.resumeFeed(previous.task(), previous.owner(), changes);
+  }
+
+  @Override
   public void onClosed(Standby standby) {
     standbys.remove(standby.getSource().task(), standby);
     standbysByStream.remove(new StreamKey(standby.getConnection(), standby.getStream()));
@@ -152,8 +164,10 @@ final class HeldStandbys implements Receiver<StandbyMessage>, Standby.Holder {
     Standby previous = standbys.get(task);
     if (!open.target().equals(worker.getIncarnation())
         || !worker.taskServices().versions().getLayout().hasTask(task)
-        || !table.isAbsent(task)
-        || (previous != null && previous.getSource().epoch() > open.source().epoch())) {
+        || (previous != null && previous.getSource().epoch() > open.source().epoch())
+        || !(open.isResumed()
+            ? services.demotions().hasStore(open.source())
+            : table.isAbsent(task))) {
       connection.send(new StandbyMessage.Close(open.stream(), "its worker has refused it"));
       return;
     }
@@ -163,7 +177,7 @@ final class HeldStandbys implements Receiver<StandbyMessage>, Standby.Holder {
     var standby = new Standby(worker, this, connection, open, services.pacer().addSeed());
     standbys.put(task, standby);
     standbysByStream.put(new StreamKey(connection, open.stream()), standby);
-    standby.start();
+    standby.start(open.isResumed() ? services.demotions().takeStore(open.source()) : null);
   }
 
   /**

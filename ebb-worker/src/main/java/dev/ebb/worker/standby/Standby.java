@@ -6,6 +6,8 @@ import dev.ebb.cluster.io.Connection;
 import dev.ebb.cluster.metadata.Command;
 import dev.ebb.cluster.metadata.Ownership;
 import dev.ebb.cluster.metadata.RecoveryOverride;
+import dev.ebb.state.ChangeFeed;
+import dev.ebb.state.StandbyStore;
 import dev.ebb.state.TaskStore;
 import dev.ebb.worker.format.Compression;
 import dev.ebb.worker.ownership.Cut;
@@ -13,6 +15,7 @@ import dev.ebb.worker.ownership.Promotion;
 import dev.ebb.worker.ownership.WorkerServices;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +40,9 @@ final class Standby implements StandbyState.Listener {
 
     /** Submits {@code command}. Once that is accepted, the task's recovery promotes the standby. */
     void claimTask(Command.TransferTask command, Runnable onRejected);
+
+    /** See {@link StandbyFeeds#resumeFeed}. */
+    void resumeFeed(Route previous, ChangeFeed changes);
 
     void onClosed(Standby standby);
   }
@@ -90,8 +96,9 @@ final class Standby implements StandbyState.Listener {
     return handover != null;
   }
 
-  void start() {
-    state.openStore();
+  /** {@code demoted} is null unless the stream is resumed. */
+  void start(@Nullable CompletableFuture<StandbyStore> demoted) {
+    Optional.ofNullable(demoted).ifPresentOrElse(state::resumeStore, state::openStore);
   }
 
   /** Returns whether the standby has once had its seed, the hot rows and the working set. */
@@ -167,14 +174,24 @@ final class Standby implements StandbyState.Listener {
     }
     Cut cut = Objects.requireNonNull(state.findAppliedCut());
     boolean isOwnerAlive = worker.control().findLiveMember(source.owner()) != null;
+    boolean isOwnerDemoting =
+        handover != null && handover.demotionCut() == state.getStore().getAppliedCut();
     CompletableFuture<TaskStore> store = state.promoteStore(record.epoch(), isOwnerAlive);
+    // The feed must precede the store's first write.
+    CompletableFuture<Optional<ChangeFeed>> changes =
+        store.thenApply(
+            promoted ->
+                isOwnerDemoting ? Optional.of(promoted.resumeChangeFeed()) : Optional.empty());
     releaseResources();
     return new Promotion(
         source.owner(),
         cut,
         store,
         handover == null ? null : handover.transientState(),
-        () -> connection.send(new StandbyMessage.Resumed(stream)));
+        () -> {
+          connection.send(new StandbyMessage.Resumed(stream));
+          changes.resultNow().ifPresent(resumed -> holder.resumeFeed(source, resumed));
+        });
   }
 
   /** Leaves a claim's outcome to decide, since its standby may be the task by then. */

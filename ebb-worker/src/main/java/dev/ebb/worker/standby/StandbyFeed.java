@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,6 +54,7 @@ public final class StandbyFeed implements OwnedTask.CheckpointObserver {
   private final StandbyLink link;
   private final long stream;
   private final BiConsumer<StandbyFeed, String> onClosed;
+  private final BooleanSupplier keepsStore;
   private final PendingCuts cuts;
   private @Nullable ChunkSender sender;
   private @Nullable Listener migration;
@@ -66,12 +68,19 @@ public final class StandbyFeed implements OwnedTask.CheckpointObserver {
   private boolean isSeeded;
   private @Nullable String closeReason;
 
-  /** {@code onClosed} receives the reason. */
+  /**
+   * Creates a feed that waits for {@link #start} or {@link #openStream}.
+   *
+   * @param keepsStore tells whether this worker should be the task's standby after a handover
+   * @param onClosed receives the reason
+   */
   StandbyFeed(
       FeedServices services,
       OwnedTask owned,
       StandbyLink link,
+      BooleanSupplier keepsStore,
       BiConsumer<StandbyFeed, String> onClosed) {
+    this.keepsStore = keepsStore;
     this.services = services;
     this.owned = owned;
     this.link = link;
@@ -96,6 +105,11 @@ public final class StandbyFeed implements OwnedTask.CheckpointObserver {
 
   public Incarnation getHolder() {
     return link.getHolder();
+  }
+
+  /** Returns whether the seed and the hot rows have been sent. */
+  public boolean isSeeded() {
+    return isSeeded;
   }
 
   /** Asks the holder to get ready for the task, and sends all deltas without delay from now on. */
@@ -166,10 +180,20 @@ public final class StandbyFeed implements OwnedTask.CheckpointObserver {
     if (isAtLastCut) {
       cuts.setLastLogIndex(logEndIndex);
     }
+    boolean isDemoting = isAtLastCut && keepsStore.getAsBoolean();
+    if (isDemoting) {
+      services
+          .demotions()
+          .prepareDemotion(owned, getHolder(), () -> isActive() && getBacklogBytes() == 0);
+    }
     cuts.markDurable(getSender().getLastCutNumber());
     handover =
         new StandbyMessage.Handover(
-            stream, owned.getEpoch(), logEndIndex, task.getTransientState());
+            stream,
+            owned.getEpoch(),
+            logEndIndex,
+            isDemoting ? getSender().getLastCutNumber() : 0,
+            task.getTransientState());
     advance();
   }
 
@@ -193,7 +217,16 @@ public final class StandbyFeed implements OwnedTask.CheckpointObserver {
   }
 
   void start() {
-    task.runBetweenBlocks(this::openStream);
+    task.runBetweenBlocks(
+        () -> {
+          if (isActive()) {
+            task.getStore()
+                .openChangeFeed()
+                .ifPresentOrElse(
+                    changes -> openStream(changes, /* isResumed= */ false),
+                    () -> close("the state disk is full"));
+          }
+        });
   }
 
   boolean isFeeding(OwnedTask source, Incarnation holder) {
@@ -253,15 +286,8 @@ public final class StandbyFeed implements OwnedTask.CheckpointObserver {
     }
   }
 
-  private void openStream() {
-    if (!isActive()) {
-      return;
-    }
-    ChangeFeed changes = task.getStore().openChangeFeed().orElse(null);
-    if (changes == null) {
-      close("the state disk is full");
-      return;
-    }
+  /** Call it between blocks. */
+  void openStream(ChangeFeed changes, boolean isResumed) {
     var opened = new ChunkSender(services, link, stream, changes, this::advance);
     sender = opened;
     WorkerServices worker = services.worker();
@@ -271,7 +297,8 @@ public final class StandbyFeed implements OwnedTask.CheckpointObserver {
             new Route(task.getId(), owned.getEpoch(), worker.getIncarnation()),
             worker.network().getAddress(),
             link.getHolder(),
-            new Checkpoint(owned.getCheckpoint(), changes.getBase())));
+            new Checkpoint(owned.getCheckpoint(), changes.getBase()),
+            isResumed));
     owned
         .findPendingCheckpoint()
         .ifPresent(pending -> link.send(new StandbyMessage.Uploaded(stream, 0, pending)));

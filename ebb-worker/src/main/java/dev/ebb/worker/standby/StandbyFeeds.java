@@ -3,6 +3,7 @@ package dev.ebb.worker.standby;
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.metadata.Member;
+import dev.ebb.state.ChangeFeed;
 import dev.ebb.worker.ownership.OwnedTask;
 import dev.ebb.worker.ownership.TaskTable;
 import dev.ebb.worker.ownership.WorkerServices;
@@ -33,7 +34,10 @@ public final class StandbyFeeds {
   private final SequencedMap<Incarnation, StandbyLink> links = new LinkedHashMap<>();
   private final Map<TaskId, StandbyFeed> feeds = new HashMap<>();
   private final Map<TaskId, Backoff> backoffs = new HashMap<>();
-  private Map<TaskId, Incarnation> assignedWorkers = Map.of();
+  private Map<TaskId, Incarnation> assignedWorkers = new TreeMap<>();
+
+  /** A leader that keeps no standbys sends no assignments. */
+  private boolean keepsStandbys;
 
   StandbyFeeds(FeedServices services, TaskTable table) {
     this.services = services;
@@ -43,31 +47,27 @@ public final class StandbyFeeds {
 
   /** Returns the task's feed to {@code holder}, which replaces one to any other worker. */
   public StandbyFeed openFeed(OwnedTask owned, Member holder) {
-    TaskId task = owned.getTask().getId();
-    StandbyFeed existing = feeds.get(task);
+    StandbyFeed existing = feeds.get(owned.getTask().getId());
     if (existing != null && existing.isFeeding(owned, holder.getIncarnation())) {
       return existing;
     }
-    if (existing != null) {
-      feeds.remove(task);
-      existing.close("the task has another standby");
-    }
-    StandbyLink link = links.get(holder.getIncarnation());
-    if (link == null || !link.isOpen()) {
-      link = new StandbyLink(worker, holder);
-      Optional.ofNullable(links.put(holder.getIncarnation(), link))
-          .ifPresent(broken -> broken.close("the connection closed"));
-    }
-    long startNanos = worker.loop().getNanoTime();
-    var feed =
-        new StandbyFeed(
-            services,
-            owned,
-            link,
-            (closed, reason) -> onFeedClosed(owned, closed, startNanos, reason));
-    feeds.put(task, feed);
+    StandbyFeed feed = createFeed(owned, holder);
     feed.start();
     return feed;
+  }
+
+  /**
+   * Feeds the previous owner of a task that has just arrived, whose store {@code changes} continue.
+   */
+  void resumeFeed(TaskId task, Incarnation previousOwner, ChangeFeed changes) {
+    OwnedTask owned = table.getOwnedTask(task);
+    Member holder = worker.control().findLiveMember(previousOwner);
+    if (owned == null || holder == null) {
+      changes.close();
+    } else {
+      assignedWorkers.put(task, previousOwner);
+      createFeed(owned, holder).openStream(changes, /* isResumed= */ true);
+    }
   }
 
   void assignStandbys(Map<TaskId, Incarnation> workersByTask) {
@@ -75,6 +75,7 @@ public final class StandbyFeeds {
         .keySet()
         .removeIf(task -> !Objects.equals(workersByTask.get(task), assignedWorkers.get(task)));
     assignedWorkers = new TreeMap<>(workersByTask);
+    keepsStandbys = true;
   }
 
   void tick() {
@@ -99,6 +100,34 @@ public final class StandbyFeeds {
     feeds.clear();
     links.values().forEach(link -> link.close("its owner has stopped"));
     links.clear();
+  }
+
+  private StandbyFeed createFeed(OwnedTask owned, Member holder) {
+    TaskId task = owned.getTask().getId();
+    StandbyFeed existing = feeds.remove(task);
+    if (existing != null) {
+      existing.close("the task has another standby");
+    }
+    StandbyLink link = links.get(holder.getIncarnation());
+    if (link == null || !link.isOpen()) {
+      link = new StandbyLink(worker, holder);
+      Optional.ofNullable(links.put(holder.getIncarnation(), link))
+          .ifPresent(broken -> broken.close("the connection closed"));
+    }
+    long startNanos = worker.loop().getNanoTime();
+    var feed =
+        new StandbyFeed(
+            services,
+            owned,
+            link,
+            this::keepsStores,
+            (closed, reason) -> onFeedClosed(owned, closed, startNanos, reason));
+    feeds.put(task, feed);
+    return feed;
+  }
+
+  private boolean keepsStores() {
+    return keepsStandbys && worker.control().getSelf().status() == Member.Status.ACTIVE;
   }
 
   private void followAssignment(TaskId task, Incarnation holder, long nowNanos) {

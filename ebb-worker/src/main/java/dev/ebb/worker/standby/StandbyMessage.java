@@ -25,8 +25,15 @@ sealed interface StandbyMessage {
    * Starts a standby on the task's committed checkpoint. An {@link Ack} follows once it is open.
    *
    * @param address where {@code source}'s owner serves the runs
+   * @param isResumed whether no seed follows, since the target has just handed the task over
    */
-  record Open(long stream, Route source, Address address, Incarnation target, Checkpoint base)
+  record Open(
+      long stream,
+      Route source,
+      Address address,
+      Incarnation target,
+      Checkpoint base,
+      boolean isResumed)
       implements StandbyMessage {}
 
   /**
@@ -59,8 +66,13 @@ sealed interface StandbyMessage {
   /** Ends a migration, after which the standby remains. */
   record Withdraw(long stream) implements StandbyMessage {}
 
-  /** Asks the holder to claim the frozen task, whose entries are all below {@code logEndIndex}. */
-  record Handover(long stream, int epoch, long logEndIndex, TransientState transientState)
+  /**
+   * Asks the holder to claim the frozen task, whose entries are all below {@code logEndIndex}.
+   *
+   * @param demotionCut the cut at which the sender will keep its store as a standby, or 0
+   */
+  record Handover(
+      long stream, int epoch, long logEndIndex, long demotionCut, TransientState transientState)
       implements StandbyMessage {}
 
   /** Asks the owner for a recent block, which it may not have. */

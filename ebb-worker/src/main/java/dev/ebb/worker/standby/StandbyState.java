@@ -38,6 +38,8 @@ final class StandbyState {
   private @Nullable Capture uploaded;
   private CompletableFuture<StandbyStore> opening = new CompletableFuture<>();
   private @Nullable StandbyStore store;
+  private int attemptCount;
+  private boolean isResumed;
   private boolean isRequired;
   private boolean isClosed;
 
@@ -57,24 +59,13 @@ final class StandbyState {
   /** Opens the store on the base. The engine would retry the runs of an earlier one forever. */
   void openStore() {
     opening.cancel(false);
-    Capture requested = base;
-    opening = worker.stateEngine().openStandby(task, base.checkpoint.state(), ownerAddress);
-    worker
-        .loop()
-        .whenComplete(
-            opening,
-            opened -> {
-              if (isClosed || !requested.equals(base)) {
-                opened.close();
-              } else {
-                adoptStore(opened);
-              }
-            },
-            failure -> {
-              if (!isClosed && requested.equals(base)) {
-                listener.onLost("cannot open its store: " + failure);
-              }
-            });
+    awaitStore(worker.stateEngine().openStandby(task, base.checkpoint.state(), ownerAddress));
+  }
+
+  /** Uses the store of the task's previous stay here, in place of {@link #openStore}. */
+  void resumeStore(CompletableFuture<StandbyStore> demoted) {
+    isResumed = true;
+    awaitStore(demoted);
   }
 
   /** Returns the store, which the owner must have been told is open. */
@@ -113,10 +104,10 @@ final class StandbyState {
     }
     base = uploaded;
     uploaded = null;
-    if (store == null) {
-      openStore();
-    } else {
+    if (store != null) {
       store.rebase(base.cutNumber, base.checkpoint.state());
+    } else if (!isResumed) {
+      openStore();
     }
   }
 
@@ -154,10 +145,34 @@ final class StandbyState {
     }
   }
 
+  private void awaitStore(CompletableFuture<StandbyStore> future) {
+    opening = future;
+    int attempt = ++attemptCount;
+    worker
+        .loop()
+        .whenComplete(
+            future,
+            opened -> {
+              if (isClosed || attempt != attemptCount) {
+                opened.close();
+              } else {
+                adoptStore(opened);
+              }
+            },
+            failure -> {
+              if (!isClosed && attempt == attemptCount) {
+                listener.onLost("cannot open its store: " + failure);
+              }
+            });
+  }
+
   private void adoptStore(StandbyStore opened) {
     store = opened;
     opened.setRequired(isRequired);
     opened.setEvictionListener(() -> listener.onLost("its worker needs the memory or the disk"));
+    if (isResumed) {
+      opened.rebase(base.cutNumber, base.checkpoint.state());
+    }
     if (uploaded != null) {
       opened.prepareRebase(uploaded.checkpoint.state());
     }

@@ -37,12 +37,14 @@ public final class Standbys implements AutoCloseable {
             worker,
             new SeedPacer(loop, worker.background()),
             new DeltaBudget(worker.taskServices().versions().getCoreCount(), loop.getNanoTime()),
+            new Demotions(worker),
             compressor,
             this::isSaturated);
     feeds = new StandbyFeeds(services, table);
     held =
         new HeldStandbys(
             services,
+            feeds,
             table,
             warmUp,
             new ChainWarmUps(worker.taskServices(), table, warmUp, onCorrupted));

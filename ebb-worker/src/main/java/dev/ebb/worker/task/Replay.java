@@ -44,6 +44,7 @@ public final class Replay {
   private RecoveryOverride waiver = RecoveryOverride.NONE;
   private @Nullable Runnable onStarved;
   private @Nullable Runnable onServing;
+  private boolean isFromStandby;
   private boolean hasNewChecksums;
 
   Replay(
@@ -70,8 +71,14 @@ public final class Replay {
    * series that its cut has named: a later one can start between the same two blocks, on another
    * store.
    */
-  public void restrictChangelog(long seriesBase) {
+  public void startFromStandby(long seriesBase) {
     maxSeriesBase = seriesBase;
+    isFromStandby = true;
+  }
+
+  /** Returns whether the task lacks only the last second or two of its log. */
+  boolean isFromStandby() {
+    return isFromStandby;
   }
 
   /** Ends the replay as soon as {@link #finishBefore} can, and then runs {@code onServing}. */

@@ -12,7 +12,8 @@ import java.util.stream.Stream;
 /**
  * Runs a worker's runnable tasks in turn, and returns to the loop often enough for its I/O. Tasks
  * with a sealed block come first, as the round's commit waits for them. Replays use the time that
- * is left, and every fifth turn while the others leave none.
+ * is left, and every fifth turn while the others leave none. The short replay of a promoted standby
+ * gets every second turn.
  */
 public final class TaskScheduler {
   private static final int TURNS_PER_REPLAY_TURN = 5;
@@ -36,6 +37,7 @@ public final class TaskScheduler {
   private boolean isScheduled;
   private boolean isMigrationSlice;
   private long saturatedTurnCount;
+  private long promotedTurnCount;
   private long servingStartNanos;
   private boolean hasCrashed;
   private long busyStartNanos;
@@ -173,6 +175,11 @@ public final class TaskScheduler {
     boolean hasServingTasks = !urgentTasks.isEmpty() || !otherTasks.isEmpty();
     if (!hasServingTasks) {
       servingStartNanos = nowNanos;
+    }
+    if (!replayingTasks.isEmpty()
+        && replayingTasks.getFirst().getTask().getReplay().isFromStandby()
+        && ++promotedTurnCount % 2 == 0) {
+      return replayingTasks.getFirst();
     }
     boolean isSaturated = nowNanos - servingStartNanos > flushInterval.get().toNanos();
     if (!replayingTasks.isEmpty()
