@@ -74,7 +74,9 @@ final class Standby implements StandbyState.Listener {
     this.seed = seed;
     stream = open.stream();
     source = open.source();
-    state = new StandbyState(worker, source.task(), open.address(), open.base(), this);
+    state =
+        new StandbyState(
+            worker.loop(), worker.stateEngine(), source.task(), open.address(), open.base(), this);
   }
 
   /**

@@ -3,11 +3,12 @@ package dev.ebb.worker.standby;
 import dev.ebb.api.codec.DecodingException;
 import dev.ebb.cluster.Address;
 import dev.ebb.cluster.TaskId;
+import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.state.StandbyStore;
 import dev.ebb.state.TaskStore;
+import dev.ebb.state.engine.StateEngine;
 import dev.ebb.worker.ownership.Checkpoint;
 import dev.ebb.worker.ownership.Cut;
-import dev.ebb.worker.ownership.WorkerServices;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -29,7 +30,8 @@ final class StandbyState {
     void onLost(String reason);
   }
 
-  private final WorkerServices worker;
+  private final EventLoop loop;
+  private final StateEngine engine;
   private final TaskId task;
   private final Address ownerAddress;
   private final Listener listener;
@@ -44,12 +46,14 @@ final class StandbyState {
   private boolean isClosed;
 
   StandbyState(
-      WorkerServices worker,
+      EventLoop loop,
+      StateEngine engine,
       TaskId task,
       Address ownerAddress,
       Checkpoint base,
       Listener listener) {
-    this.worker = worker;
+    this.loop = loop;
+    this.engine = engine;
     this.task = task;
     this.ownerAddress = ownerAddress;
     this.base = new Capture(0, base);
@@ -59,7 +63,7 @@ final class StandbyState {
   /** Opens the store on the base. The engine would retry the runs of an earlier one forever. */
   void openStore() {
     opening.cancel(false);
-    awaitStore(worker.stateEngine().openStandby(task, base.checkpoint.state(), ownerAddress));
+    awaitStore(engine.openStandby(task, base.checkpoint.state(), ownerAddress));
   }
 
   /** Uses the store of the task's previous stay here, in place of {@link #openStore}. */
@@ -148,22 +152,20 @@ final class StandbyState {
   private void awaitStore(CompletableFuture<StandbyStore> future) {
     opening = future;
     int attempt = ++attemptCount;
-    worker
-        .loop()
-        .whenComplete(
-            future,
-            opened -> {
-              if (isClosed || attempt != attemptCount) {
-                opened.close();
-              } else {
-                adoptStore(opened);
-              }
-            },
-            failure -> {
-              if (!isClosed && attempt == attemptCount) {
-                listener.onLost("cannot open its store: " + failure);
-              }
-            });
+    loop.whenComplete(
+        future,
+        opened -> {
+          if (isClosed || attempt != attemptCount) {
+            opened.close();
+          } else {
+            adoptStore(opened);
+          }
+        },
+        failure -> {
+          if (!isClosed && attempt == attemptCount) {
+            listener.onLost("cannot open its store: " + failure);
+          }
+        });
   }
 
   private void adoptStore(StandbyStore opened) {
