@@ -3,7 +3,7 @@ package dev.ebb.clients;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.ebb.process.CountingPipeline;
+import dev.ebb.api.PipelineDefinition;
 import dev.ebb.process.EbbProcesses;
 import java.io.IOException;
 import java.nio.file.FileSystem;
@@ -16,10 +16,10 @@ import java.util.List;
 import tools.jackson.databind.JsonNode;
 
 /**
- * What connectors must work through, for a local cluster of two workers that runs the {@link
- * CountingPipeline}.
+ * What connectors must work through, for a local cluster of two workers whose pipeline is named
+ * "counting".
  */
-record ClusterFaults(EbbProcesses ebb) {
+record ClusterFaults(EbbProcesses ebb, Class<? extends PipelineDefinition> pipeline) {
   /** {@code progressCheck} must wait until the connectors have caught up. */
   void runAll(Runnable progressCheck) throws Exception {
     scaleWorkers(3);
@@ -84,7 +84,7 @@ record ClusterFaults(EbbProcesses ebb) {
 
   /** A deploy needs a jar with another hash. */
   private Path writeNextJar() throws IOException {
-    Path jar = ebb.writePipelineJar(CountingPipeline.class);
+    Path jar = ebb.writePipelineJar(pipeline);
     try (FileSystem content = FileSystems.newFileSystem(jar)) {
       Files.writeString(content.getPath("version"), "2");
     }

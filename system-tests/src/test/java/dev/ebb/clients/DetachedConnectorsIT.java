@@ -97,7 +97,7 @@ class DetachedConnectorsIT {
         "--pipeline=counting",
         "--jar=" + ebb.writePipelineJar(CountingPipeline.class),
         "--shards=4");
-    faults = new ClusterFaults(ebb);
+    faults = new ClusterFaults(ebb, CountingPipeline.class);
     consumer =
         new KafkaConsumer<>(
             Map.of(

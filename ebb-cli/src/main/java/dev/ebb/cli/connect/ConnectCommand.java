@@ -9,6 +9,9 @@ import picocli.CommandLine.Command;
     subcommands = {
       KafkaSourceCommand.class,
       KafkaSinkCommand.class,
+      JdbcSinkCommand.class,
+      HttpSinkCommand.class,
+      PluginSinkCommand.class,
       ListConnectorsCommand.class,
       ChangeCommands.Stop.class,
       ChangeCommands.Rewind.class,

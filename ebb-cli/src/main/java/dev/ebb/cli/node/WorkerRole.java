@@ -12,6 +12,7 @@ import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.Network;
 import dev.ebb.cluster.io.ObjectStore;
 import dev.ebb.cluster.system.ConfigurationException;
+import dev.ebb.cluster.system.FileOperations;
 import dev.ebb.cluster.system.LocalDisk;
 import dev.ebb.cluster.system.NettyEventLoop;
 import dev.ebb.cluster.system.PendingWrites;
@@ -31,7 +32,9 @@ import dev.ebb.worker.WorkerEnvironment;
 import dev.ebb.worker.warmup.WarmUpRunner;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -53,6 +56,7 @@ final class WorkerRole {
   private final NodeOptions options;
   private final KafkaGateway gateway;
   private final TopicClient topicClient;
+  private final Path connectorDirectory;
   private final WorkerEnvironment environment;
   private @Nullable PipelineVersions versions;
   private @Nullable WarmUpRunner warmUpRunner;
@@ -67,6 +71,9 @@ final class WorkerRole {
       AdminServer admin)
       throws IOException {
     topicClient = admin.getTopicClient();
+    // A killed process leaves its connectors' key stores behind.
+    connectorDirectory = Files.createDirectories(options.dataDirectory.resolve("connectors"));
+    FileOperations.deleteRecursively(connectorDirectory);
     this.options = options;
     boolean isSingleMachine = network.getAddress().isLoopback();
     warmUpRunner =
@@ -189,7 +196,7 @@ final class WorkerRole {
             gateway.getBatchDecoder(),
             topicClient,
             new ContentStore(environment.objectStore()),
-            options.dataDirectory.resolve("connectors")));
+            connectorDirectory));
     FormUpgrader.start(environment, controlPlane, options.dataDirectory.resolve("form-upgrade"));
     return worker;
   }

@@ -41,13 +41,20 @@ public final class Tls {
         SslContextBuilder.forServer(
             directory.resolve(CERTIFICATE_FILE).toFile(), directory.resolve(KEY_FILE).toFile());
     // Between nodes, the secret identifies the peer, so the certificate need not name its host.
-    var client = createClientBuilder(directory).endpointIdentificationAlgorithm(null);
+    var client =
+        createClientBuilder(directory.resolve(AUTHORITY_FILE))
+            .endpointIdentificationAlgorithm(null);
     return new Tls(buildContext(server), buildContext(client));
   }
 
   /** Returns the context of a client that trusts only the authority in {@code directory}. */
   public static SSLContext loadClientContext(Path directory) throws SSLException {
-    return buildContext(createClientBuilder(directory)).context();
+    return loadTrustingContext(directory.resolve(AUTHORITY_FILE));
+  }
+
+  /** Returns the context of a client that trusts only the PEM certificates in {@code file}. */
+  public static SSLContext loadTrustingContext(Path file) throws SSLException {
+    return buildContext(createClientBuilder(file)).context();
   }
 
   /**
@@ -76,8 +83,8 @@ public final class Tls {
     channel.pipeline().addFirst(clientContext.newHandler(channel.alloc()));
   }
 
-  private static SslContextBuilder createClientBuilder(Path directory) {
-    return SslContextBuilder.forClient().trustManager(directory.resolve(AUTHORITY_FILE).toFile());
+  private static SslContextBuilder createClientBuilder(Path authorityFile) {
+    return SslContextBuilder.forClient().trustManager(authorityFile.toFile());
   }
 
   private static JdkSslContext buildContext(SslContextBuilder builder) throws SSLException {

@@ -1,0 +1,178 @@
+package dev.ebb.connectors.jdbc;
+
+import dev.ebb.api.Message;
+import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.sink.RejectedRecordException;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * Turns records into statements. Their SQL has only names and types from the database's catalog. A
+ * record is their one parameter, as JSON, which the server converts to the columns' types.
+ *
+ * @param sqlName qualified and quoted as SQL needs it
+ */
+record TargetTable(String sqlName, List<Column> columns) {
+  private static final JsonMapper MAPPER =
+      JsonMapper.builder().enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS).build();
+
+  private static final String DESCRIBE =
+      """
+      SELECT attrelid::regclass::text AS sql_table, attname, quote_ident(attname) AS sql_name,
+        format_type(atttypid, atttypmod) AS sql_type,
+        EXISTS (SELECT FROM pg_constraint
+          WHERE conrelid = attrelid AND contype = 'p' AND attnum = ANY (conkey)) AS is_key
+      FROM pg_attribute WHERE attrelid = to_regclass(?) AND attnum > 0 AND NOT attisdropped
+      ORDER BY attnum
+      """;
+
+  record Column(String name, String sqlName, String sqlType, boolean isKey) {}
+
+  /** What a statement does. Records of the same shape share one. */
+  record Shape(boolean isDeletion, List<Column> columns) {}
+
+  record Change(Shape shape, String json) {}
+
+  static TargetTable describeTable(Connection connection, String name)
+      throws SQLException, IOException {
+    try (PreparedStatement describe = connection.prepareStatement(DESCRIBE)) {
+      describe.setString(1, name);
+      ResultSet rows = describe.executeQuery();
+      var columns = new ArrayList<Column>();
+      String sqlName = null;
+      while (rows.next()) {
+        sqlName = rows.getString("sql_table");
+        columns.add(
+            new Column(
+                rows.getString("attname"),
+                rows.getString("sql_name"),
+                rows.getString("sql_type"),
+                rows.getBoolean("is_key")));
+      }
+      if (sqlName == null) {
+        throw new IOException("the database has no table '" + name + "'");
+      }
+      return new TargetTable(sqlName, columns);
+    }
+  }
+
+  Change createChange(Message message) throws RejectedRecordException {
+    Bytes value = message.value();
+    if (value != null) {
+      return createChange(/* isDeletion= */ false, parseObject(value, "value"));
+    }
+    List<Column> keyColumns = listKeyColumns();
+    Bytes key = message.key();
+    if (key == null || keyColumns.isEmpty()) {
+      throw new RejectedRecordException(
+          "a record without a value deletes a row, so it needs a key, and the table a primary key");
+    }
+    Change deletion =
+        createChange(
+            /* isDeletion= */ true,
+            keyColumns.size() == 1
+                ? MAPPER.createObjectNode().put(keyColumns.getFirst().name, key.decodeUtf8())
+                : parseObject(key, "key"));
+    if (!Set.copyOf(deletion.shape.columns).equals(Set.copyOf(keyColumns))) {
+      throw new RejectedRecordException(
+          "the key must have exactly the fields " + keyColumns.stream().map(Column::name).toList());
+    }
+    return deletion;
+  }
+
+  String formatStatement(Shape shape) {
+    String record =
+        "json_to_record(?::json) AS r (%s)"
+            .formatted(joinColumns(shape.columns, "%1$s %2$s", ", "));
+    if (shape.isDeletion) {
+      return "DELETE FROM %s AS t USING %s WHERE %s"
+          .formatted(sqlName, record, joinColumns(shape.columns, "t.%1$s = r.%1$s", " AND "));
+    }
+    String insert =
+        "INSERT INTO %s (%s) SELECT * FROM %s"
+            .formatted(sqlName, joinColumns(shape.columns, "%s", ", "), record);
+    List<Column> keyColumns = listKeyColumns();
+    if (keyColumns.isEmpty()) {
+      return insert;
+    }
+    List<Column> updated = shape.columns.stream().filter(column -> !column.isKey).toList();
+    return "%s ON CONFLICT (%s) DO %s"
+        .formatted(
+            insert,
+            joinColumns(keyColumns, "%s", ", "),
+            updated.isEmpty()
+                ? "NOTHING"
+                : "UPDATE SET " + joinColumns(updated, "%1$s = EXCLUDED.%1$s", ", "));
+  }
+
+  private Change createChange(boolean isDeletion, ObjectNode fields)
+      throws RejectedRecordException {
+    var named = new ArrayList<Column>();
+    ObjectNode row = MAPPER.createObjectNode();
+    for (Map.Entry<String, JsonNode> field : fields.properties()) {
+      Column column = findColumn(field.getKey());
+      if (row.replace(column.name, field.getValue()) != null) {
+        throw new RejectedRecordException("two fields match the column '" + column.name + "'");
+      }
+      named.add(column);
+    }
+    return new Change(new Shape(isDeletion, named), MAPPER.writeValueAsString(row));
+  }
+
+  /** Letter case and underscores count only where they tell columns apart. */
+  private Column findColumn(String fieldName) throws RejectedRecordException {
+    for (Column column : columns) {
+      if (column.name.equals(fieldName)) {
+        return column;
+      }
+    }
+    String letters = fieldName.replace("_", "");
+    List<Column> similar =
+        columns.stream()
+            .filter(column -> column.name.replace("_", "").equalsIgnoreCase(letters))
+            .toList();
+    if (similar.size() != 1) {
+      throw new RejectedRecordException(
+          "%s has %s for the field '%s'"
+              .formatted(sqlName, similar.isEmpty() ? "no column" : "several columns", fieldName));
+    }
+    return similar.getFirst();
+  }
+
+  private List<Column> listKeyColumns() {
+    return columns.stream().filter(Column::isKey).toList();
+  }
+
+  private static ObjectNode parseObject(Bytes json, String partName)
+      throws RejectedRecordException {
+    try {
+      if (MAPPER.readTree(json.array(), json.offset(), json.length()) instanceof ObjectNode object
+          && !object.isEmpty()) {
+        return object;
+      }
+    } catch (JacksonException _) {
+      // Its message quotes the record, which those who read the status may not be allowed to see.
+    }
+    throw new RejectedRecordException("the " + partName + " is no JSON object with fields");
+  }
+
+  /** {@code template} gets each column's name and type. */
+  private static String joinColumns(List<Column> selected, String template, String delimiter) {
+    return selected.stream()
+        .map(column -> template.formatted(column.sqlName, column.sqlType))
+        .collect(Collectors.joining(delimiter));
+  }
+}

@@ -1,0 +1,190 @@
+package dev.ebb.clients;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.ebb.api.Message;
+import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.sink.RejectedRecordException;
+import dev.ebb.api.sink.SinkBatch;
+import dev.ebb.api.sink.SinkContext;
+import dev.ebb.api.sink.SinkWriter;
+import dev.ebb.api.sink.TransactionalSink;
+import dev.ebb.api.sink.TransactionalSink.Position;
+import dev.ebb.benchmarks.cluster.FreePorts;
+import dev.ebb.connectors.jdbc.JdbcSinkFactory;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Calls the JDBC sink as a worker does, against a real server. */
+@EnabledIfEnvironmentVariable(named = "EBB_POSTGRESQL_BIN", matches = ".+")
+class JdbcSinkIT {
+  private static final String ROWS = "SELECT * FROM \"Truck state\" ORDER BY 1";
+  private static PostgreSql database;
+
+  private TransactionalSink sink;
+  private SinkWriter writer;
+  private long offset;
+
+  @BeforeAll
+  static void startDatabase() throws Exception {
+    database = new PostgreSql(FreePorts.findRange(1));
+  }
+
+  @AfterAll
+  static void stopDatabase() throws IOException {
+    database.close();
+  }
+
+  @BeforeEach
+  void openWriter() throws Exception {
+    database.executeSql(
+        """
+        DROP TABLE IF EXISTS "Truck state", ebb_sink_offsets;
+        CREATE TABLE "Truck state" (truck_id int PRIMARY KEY, "order" varchar(40), fuel numeric CHECK (fuel >= 0))
+        """);
+    sink = createSink("\"Truck state\"");
+    sink.prepareTarget();
+    sink.storeStartOffsets(Map.of(0, 0L));
+    writer = sink.openWriter("writer");
+  }
+
+  @AfterEach
+  void closeWriter() throws IOException {
+    writer.close();
+  }
+
+  @Test
+  void upsertsInOrderAndKeepsTheColumnsThatARecordLacks() throws Exception {
+    writeValues(
+        "{\"truckId\": 1, \"order\": \"a\", \"fuel\": 1}",
+        "{\"truck_id\": 1, \"fuel\": 0.10000000000000000001}",
+        "{\"truckId\": 1, \"order\": \"b\"}",
+        "{\"truckId\": 1}");
+
+    assertThat(database.executeSql(ROWS)).containsExactly("1 b 0.10000000000000000001");
+    assertThat(sink.readPositions())
+        .isEqualTo(Map.of("cluster", new Position(Map.of(0, 4L), true)));
+  }
+
+  @Test
+  void storesSqlSyntaxAsText() throws Exception {
+    writeValues("{\"truckId\": 1, \"order\": \"'); DROP TABLE ebb_sink_offsets; --?\"}");
+
+    assertThat(database.executeSql(ROWS))
+        .containsExactly("1 '); DROP TABLE ebb_sink_offsets; --? null");
+  }
+
+  @Test
+  void deletesTheRowOfARecordWithoutAValue() throws Exception {
+    writeValues("{\"truckId\": 1}", "{\"truckId\": 2}");
+    writer.writeBatches(
+        List.of(new SinkBatch(0, 2, 3, List.of(new Message(Bytes.encodeUtf8("1"), null)))));
+
+    assertThat(database.executeSql(ROWS)).containsExactly("2 null null");
+  }
+
+  @Test
+  void convertsNestedValuesAndAppendsToATableWithoutAKey() throws Exception {
+    database.executeSql("CREATE TABLE log (tags text[], detail jsonb, day date)");
+    String value = "{\"tags\": [\"a\", \"b\"], \"detail\": {\"x\": 1}, \"day\": \"2026-03-31\"}";
+    writer.close();
+    writer = createSink("log").openWriter("other");
+    writeValues(value, value);
+
+    assertThat(database.executeSql("SELECT * FROM log"))
+        .hasSize(2)
+        .containsOnly("{a,b} {\"x\": 1} 2026-03-31");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "no JSON",
+        "[1]",
+        "{}",
+        "{\"truckId\": 2} {}",
+        "{\"truckId\": \"text\"}",
+        "{\"truckId\": 2, \"fuel\": -1}",
+        "{\"fuel\": 1}",
+        "{\"truckId\": 2, \"truck_id\": 3}",
+        "{\"truckId\": 2, \"order\": \"\\u0000\"}",
+        "{\"truckId\": 2, \"order\": \"more than the forty characters of the column\"}",
+        "{\"truckId\": 2, \"fuel) VALUES (1); --\": 1}"
+      })
+  void storesNothingOfARejectedWriteAndContinues(String value) throws Exception {
+    assertThatThrownBy(() -> writeValues("{\"truckId\": 1}", value))
+        .isInstanceOf(RejectedRecordException.class);
+    writeValues("{\"truckId\": 3}");
+
+    assertThat(database.executeSql(ROWS)).containsExactly("3 null null");
+  }
+
+  @Test
+  void acceptsARejectedRecordOnceItsColumnIsAdded() throws Exception {
+    String value = "{\"truckId\": 1, \"driver\": \"d\"}";
+    assertThatThrownBy(() -> writeValues(value))
+        .hasMessageContaining("no column for the field 'driver'");
+    database.executeSql("ALTER TABLE \"Truck state\" ADD driver text");
+    writeValues(value);
+
+    assertThat(database.executeSql(ROWS)).containsExactly("1 null null d");
+  }
+
+  @Test
+  void refusesAWriterThatAnotherHasOvertaken() throws Exception {
+    writeValues("{\"truckId\": 1, \"order\": \"new\"}");
+    offset = 0;
+
+    assertThatThrownBy(() -> writeValues("{\"truckId\": 1, \"order\": \"stale\"}"))
+        .isInstanceOf(IOException.class);
+    assertThat(database.executeSql(ROWS)).containsExactly("1 new null");
+  }
+
+  @Test
+  void keepsTheFirstStartOffsets() throws Exception {
+    sink.storeStartOffsets(Map.of(0, 9L, 1, 9L));
+
+    assertThat(sink.readPositions())
+        .isEqualTo(Map.of("cluster", new Position(Map.of(0, 0L), false)));
+  }
+
+  @Test
+  void namesAnAbsentTable() {
+    assertThatThrownBy(() -> createSink("absent").prepareTarget())
+        .hasMessageContaining("no table 'absent'");
+  }
+
+  private void writeValues(String... values) throws Exception {
+    List<Message> messages =
+        Stream.of(values).map(value -> new Message(null, Bytes.encodeUtf8(value))).toList();
+    writer.writeBatches(List.of(new SinkBatch(0, offset, offset + values.length, messages)));
+    offset += values.length;
+  }
+
+  private static TransactionalSink createSink(String table) {
+    Map<String, String> properties =
+        Map.of(
+            "url",
+            database.getUrl(),
+            "table",
+            table,
+            "user",
+            PostgreSql.USER,
+            "password",
+            PostgreSql.PASSWORD);
+    return (TransactionalSink)
+        new JdbcSinkFactory()
+            .createSink(new SinkContext("cluster", "out", "jdbc:" + table, properties));
+  }
+}
