@@ -198,7 +198,7 @@ record CodecHandles(
     return new Schema.RecordOf(type.getName(), List.copyOf(fields));
   }
 
-  private CodecHandles withWriter(MethodHandle newWriter) {
+  CodecHandles withWriter(MethodHandle newWriter) {
     return new CodecHandles(newWriter, reader, schema, rowFactory, dryWriter);
   }
 

@@ -1,5 +1,8 @@
 package dev.ebb.api.codec;
 
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.util.List;
 import java.util.function.ToIntFunction;
 
 /**
@@ -56,7 +59,7 @@ public final class DryRun {
         switch (codec) {
           case ForwardingCodec<?> forwarding -> deriveCodec(forwarding.getTarget());
           case CodecHandles.Compiled compiled -> compiled.getDryCodec();
-          case SealedCodec sealed -> sealed.mapSubtypes(DryRun::deriveCodec);
+          case SealedCodec sealed -> sealed.getDryCodec();
           case ObjectTable.Scope scope when !scope.isNeeded() -> deriveCodec(scope.codec());
           case ContainerCodecs.NonNullCodec<?> nonNull ->
               new ContainerCodecs.NonNullCodec<>(deriveCodec(nonNull.codec()), nonNull.location());
@@ -66,6 +69,23 @@ public final class DryRun {
           case ArrayCodecs.BytesCodec bytes -> new SkippingCodec<>(bytes, Bytes::length);
           default -> codec;
         });
+  }
+
+  /** Selects the subtype within one compiled method, which can then inline the subtype's checks. */
+  static Codec<?> compileUnion(Codec<?> union, List<SealedCodec.Subtype> subtypes) {
+    MethodHandle isInstance =
+        CodecHandles.findVirtual(Class.class, "isInstance", boolean.class, Object.class);
+    MethodHandle writer = createWriter(subtypes.getLast());
+    for (SealedCodec.Subtype subtype : subtypes.subList(0, subtypes.size() - 1).reversed()) {
+      writer =
+          MethodHandles.guardWithTest(
+              isInstance.bindTo(subtype.type()), createWriter(subtype), writer);
+    }
+    return CodecHandles.ofCodec(union, Object.class).withWriter(writer).compile(Object.class);
+  }
+
+  private static MethodHandle createWriter(SealedCodec.Subtype subtype) {
+    return CodecHandles.ofCodec(deriveCodec(subtype.codec().get()), Object.class).writer();
   }
 
   static void skipBytes(int byteCount, Encoder encoder) {

@@ -2,7 +2,6 @@ package dev.ebb.api.codec;
 
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.UnaryOperator;
 
 /**
  * Writes the index of the value's subtype, then the value. A subtype's codec is compiled at its
@@ -18,20 +17,18 @@ final class SealedCodec implements Codec<Object> {
   private final Class<?> type;
   private final Subtype[] subtypes;
   private final String tagDescription;
+  private final Lazy<Codec<?>> dryCodec;
 
   SealedCodec(Class<?> type, List<Subtype> subtypes) {
     this.type = type;
     this.subtypes = subtypes.toArray(Subtype[]::new);
     tagDescription = "tag of " + type.getName();
+    dryCodec = new Lazy<>(() -> DryRun.compileUnion(this, subtypes));
   }
 
-  /** Returns a codec with the same tags, in which each subtype has another codec. */
-  SealedCodec mapSubtypes(UnaryOperator<Codec<Object>> mapper) {
-    return new SealedCodec(
-        type,
-        Arrays.stream(subtypes)
-            .map(each -> new Subtype(each.type, new Lazy<>(() -> mapper.apply(each.codec.get()))))
-            .toList());
+  /** See {@link DryRun#deriveCodec}. */
+  Codec<?> getDryCodec() {
+    return dryCodec.get();
   }
 
   @Override
