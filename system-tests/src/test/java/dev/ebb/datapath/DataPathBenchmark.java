@@ -64,7 +64,8 @@ final class DataPathBenchmark {
   private long cpuNanos;
   private long allocatedBytes;
 
-  private DataPathBenchmark(Workload workload, Topology topology, Executor loop, StateEngine engine) {
+  private DataPathBenchmark(
+      Workload workload, Topology topology, Executor loop, StateEngine engine) {
     this.loop = loop;
     var fences = new FenceIndex(workload.getFences());
     partitions =
@@ -90,14 +91,19 @@ final class DataPathBenchmark {
     var duration = Duration.ofMillis((long) REPORT_COUNT * INTERVALS_PER_REPORT * INTERVAL_MS);
     var workload =
         new Workload(
-            seed, TRUCK_COUNT, 2, Duration.ZERO, RateProfile.ofConstant(POSITIONS_PER_SECOND, duration));
+            seed,
+            TRUCK_COUNT,
+            2,
+            Duration.ZERO,
+            RateProfile.ofConstant(POSITIONS_PER_SECOND, duration));
     Topology topology = createTopology(workload, directory.resolve("fences.geojson"));
     var disk = new LocalDisk(directory.resolve("disk"));
     var objects = new DirectoryObjectStore(directory.resolve("objects"));
     objects.initialize();
     try (var loop = new NettyEventLoop("benchmark", Throwable::printStackTrace);
         var network =
-            new NettyNetwork(loop, new Address("127.0.0.1", 0), "127.0.0.1", NodeCredentials.NONE)) {
+            new NettyNetwork(
+                loop, new Address("127.0.0.1", 0), "127.0.0.1", NodeCredentials.NONE)) {
       StateEngine engine =
           CompletableFuture.supplyAsync(
                   () ->
@@ -137,7 +143,8 @@ final class DataPathBenchmark {
       cpuNanos = 0;
       allocatedBytes = 0;
       for (int interval = 0; interval < INTERVALS_PER_REPORT; interval++) {
-        runInterval(partitions.stream().map(input -> input.takeBatches(timeMs + INTERVAL_MS)).toList());
+        runInterval(
+            partitions.stream().map(input -> input.takeBatches(timeMs + INTERVAL_MS)).toList());
       }
       IO.println(
           "%d events: %d ns and %d allocated bytes each"
@@ -151,7 +158,8 @@ final class DataPathBenchmark {
 
   private void runInterval(List<List<Input>> batchesByPartition) {
     timeMs += INTERVAL_MS;
-    eventCount += batchesByPartition.stream().flatMap(List::stream).mapToInt(Input::recordCount).sum();
+    eventCount +=
+        batchesByPartition.stream().flatMap(List::stream).mapToInt(Input::recordCount).sum();
     Runnable step =
         () -> {
           allocatedBytes -= THREADS.getCurrentThreadAllocatedBytes();

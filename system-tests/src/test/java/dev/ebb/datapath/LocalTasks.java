@@ -44,7 +44,8 @@ final class LocalTasks implements ChainOutput {
   private long blockNumber;
 
   /** {@code sink} gets each output with its topic. */
-  LocalTasks(Topology topology, int chainCount, StateEngine engine, BiConsumer<String, Message> sink) {
+  LocalTasks(
+      Topology topology, int chainCount, StateEngine engine, BiConsumer<String, Message> sink) {
     this.topology = topology;
     this.engine = engine;
     this.sink = sink;
@@ -60,7 +61,8 @@ final class LocalTasks implements ChainOutput {
 
   void runBlock(TaskId task, List<? extends Input> inputs, long timeMs) {
     ChainExecutor executor = executors.computeIfAbsent(task, this::createExecutor);
-    var reader = new BlockReader(new Block(blockNumber++, timeMs, List.copyOf(inputs)), batchDecoder);
+    var reader =
+        new BlockReader(new Block(blockNumber++, timeMs, List.copyOf(inputs)), batchDecoder);
     reader.beginBlock(executor);
     ParsePrefix prefix = executor.findParsePrefix();
     if (prefix != null) {
@@ -109,7 +111,8 @@ final class LocalTasks implements ChainOutput {
           Bytes payload = Bytes.wrap(channel.toByteArray());
           var target = new TaskId(chain, shard);
           frames
-              .computeIfAbsent(new TaskId(chain, shard % TASKS_PER_LATER_CHAIN), _ -> new ArrayList<>())
+              .computeIfAbsent(
+                  new TaskId(chain, shard % TASKS_PER_LATER_CHAIN), _ -> new ArrayList<>())
               .add(new Input.Slice(source, target, blockNumber, 1, 1, timeMs, payload));
           channel.clear();
         }

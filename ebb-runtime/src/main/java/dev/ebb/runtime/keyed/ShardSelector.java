@@ -28,8 +28,17 @@ public final class ShardSelector {
 
   /** Returns the number whose remainder is the shard of {@code key}, for any shard count. */
   public <K> int computeHash(KeyType<K> keyType, K key) {
+    keyType.textWriter().accept(key, beginText());
+    return finishHash();
+  }
+
+  /** Returns the empty buffer for a key's text form, which {@link #finishHash} then hashes. */
+  public Encoder beginText() {
     text.clear();
-    keyType.textWriter().accept(key, text);
+    return text;
+  }
+
+  public int finishHash() {
     int length = text.getSize();
     text.extend(Integer.BYTES); // The last bytes are read as a whole word.
     return computeMurmur2(text.getArray(), length) & Integer.MAX_VALUE;

@@ -10,6 +10,7 @@ import dev.ebb.api.state.StatePrefetcher;
 import dev.ebb.api.state.ValueState;
 import dev.ebb.state.StateUnavailableException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -21,10 +22,8 @@ public final class StageState implements StatePrefetcher {
   private final BatchKeys keys;
   private final StateExpiry expiry;
 
-  /** Descriptors and their handles, alternating. A stage has few, so a scan beats hashing. */
-  private final Object[] recentHandles = new Object[16];
-
-  private int recentHandleCount;
+  private final RecentHandles handles = new RecentHandles();
+  private List<Prefetchable> prefetchedStates = List.of();
 
   public StageState(TaskState state, String stageName, BatchKeys keys, StateExpiry expiry) {
     this.state = state;
@@ -34,23 +33,23 @@ public final class StageState implements StatePrefetcher {
   }
 
   public <V> ValueState<V> getHandle(ValueState.Descriptor<V> descriptor) {
-    ValueState<V> handle = findHandle(descriptor);
-    return handle != null ? handle : addHandle(descriptor, createHandle(descriptor));
+    ValueState<V> handle = handles.findHandle(descriptor);
+    return handle != null ? handle : handles.addHandle(descriptor, createHandle(descriptor));
   }
 
   public <M, V> MapState<M, V> getHandle(MapState.Descriptor<M, V> descriptor) {
-    MapState<M, V> handle = findHandle(descriptor);
-    return handle != null ? handle : addHandle(descriptor, createHandle(descriptor));
+    MapState<M, V> handle = handles.findHandle(descriptor);
+    return handle != null ? handle : handles.addHandle(descriptor, createHandle(descriptor));
   }
 
   public <V> ListState<V> getHandle(ListState.Descriptor<V> descriptor) {
-    ListState<V> handle = findHandle(descriptor);
-    return handle != null ? handle : addHandle(descriptor, createHandle(descriptor));
+    ListState<V> handle = handles.findHandle(descriptor);
+    return handle != null ? handle : handles.addHandle(descriptor, createHandle(descriptor));
   }
 
   public <M> BlobState<M> getHandle(BlobState.Descriptor<M> descriptor) {
-    BlobState<M> handle = findHandle(descriptor);
-    return handle != null ? handle : addHandle(descriptor, createHandle(descriptor));
+    BlobState<M> handle = handles.findHandle(descriptor);
+    return handle != null ? handle : handles.addHandle(descriptor, createHandle(descriptor));
   }
 
   /** Returns the current key's value, or null instead of the default if it is not set. */
@@ -66,7 +65,7 @@ public final class StageState implements StatePrefetcher {
 
   /** Has the next accesses choose their stored form again, as another revision may run them. */
   public void clearHandles() {
-    recentHandleCount = 0;
+    handles.clear();
   }
 
   /** Returns the current version's schema of a state's values, if the task has used that state. */
@@ -74,32 +73,22 @@ public final class StageState implements StatePrefetcher {
     return state.getSchemas().findCurrentSchema(getTableName(kind, stateName));
   }
 
-  /** Returns whether the stage has lately used a state that is outside the rows. */
-  public boolean hasOwnEntries() {
-    for (int index = 1; index < recentHandleCount; index += 2) {
-      if (recentHandles[index] instanceof StoredValue<?> value
-          ? value.hasOwnEntries()
-          : recentHandles[index] instanceof Prefetchable) {
-        return true;
-      }
-    }
-    return false;
+  /**
+   * Starts a batch of {@code keyCount}, and returns whether it needs {@link #prefetchOwnEntries}.
+   */
+  public boolean selectOwnEntries(int keyCount) {
+    prefetchedStates = handles.selectPrefetches(keyCount);
+    return !prefetchedStates.isEmpty();
   }
 
-  /** Hints at the current key's entries in those states. */
+  /** Hints at the current key's entries in the frequently used states that are outside the rows. */
   public void prefetchOwnEntries() {
     try {
-      addOwnEntryHints();
-    } catch (StateUnavailableException _) {
-      abandonHint();
-    }
-  }
-
-  private void addOwnEntryHints() {
-    for (int index = 1; index < recentHandleCount; index += 2) {
-      if (recentHandles[index] instanceof Prefetchable handle) {
+      for (Prefetchable handle : prefetchedStates) {
         handle.prefetch();
       }
+    } catch (StateUnavailableException _) {
+      abandonHint();
     }
   }
 
@@ -263,26 +252,5 @@ public final class StageState implements StatePrefetcher {
       clearHandles(); // Another descriptor's handle may ignore this state's deadlines.
     }
     return queued.openTtl(kind, stageName, stateName, ttl, keys::openHistory);
-  }
-
-  // A descriptor fixes its handle's type, and a miss on an equal descriptor only costs time.
-  @SuppressWarnings({"unchecked", "TypeParameterUnusedInFormals", "ReferenceEquality"})
-  private <H> @Nullable H findHandle(Object descriptor) {
-    for (int index = 0; index < recentHandleCount; index += 2) {
-      if (recentHandles[index] == descriptor) {
-        return (H) recentHandles[index + 1];
-      }
-    }
-    return null;
-  }
-
-  /** A handle has no state of its own, so one that does not fit is simply created again. */
-  private <H> H addHandle(Object descriptor, H handle) {
-    if (recentHandleCount == recentHandles.length) {
-      recentHandleCount = 0;
-    }
-    recentHandles[recentHandleCount++] = descriptor;
-    recentHandles[recentHandleCount++] = handle;
-    return handle;
   }
 }

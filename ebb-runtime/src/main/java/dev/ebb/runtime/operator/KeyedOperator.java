@@ -98,7 +98,7 @@ sealed class KeyedOperator extends Operator implements KeyedContext<Object, Obje
   @Override
   void prepareBatch(RecordBatch batch) {
     try {
-      boolean hasOwnEntries = state.hasOwnEntries();
+      boolean hasOwnEntries = state.selectOwnEntries(batch.size());
       for (int index = 0; index < batch.size() && (hasHints || hasOwnEntries); index++) {
         keys.select(batch.getKeyIndex(index));
         prefetchIndex = index;
@@ -289,7 +289,7 @@ sealed class KeyedOperator extends Operator implements KeyedContext<Object, Obje
   }
 
   private void prefetchTimers() {
-    boolean hasOwnEntries = state.hasOwnEntries();
+    boolean hasOwnEntries = state.selectOwnEntries(wakeups.size());
     try {
       for (int index = 0; index < wakeups.size(); index++) {
         keys.select(index);

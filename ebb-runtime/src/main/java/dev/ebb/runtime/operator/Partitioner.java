@@ -30,6 +30,7 @@ final class Partitioner implements CallSite {
   private final int targetChain;
   private final int shardCount;
   private final @Nullable BiConsumer<Object, Object> legacyKeyCheck;
+  private final @Nullable KeyLoop keyLoop;
   private @Nullable RecordBatch currentBatch;
   private int currentIndex;
   private long firstCallNumber;
@@ -51,6 +52,10 @@ final class Partitioner implements CallSite {
     targetChain = chain.topology.graph().getChainIndex(edge.target());
     shardCount = chain.topology.getShardCount(targetChain);
     legacyKeyCheck = chain.upgrade == null ? null : chain.upgrade.findKeyCheck(edge);
+    keyLoop =
+        keySelector == null || keyType == null
+            ? null
+            : KeyLoop.create(keySelector, keyType, index -> currentIndex = index);
   }
 
   Edge getEdge() {
@@ -105,9 +110,14 @@ final class Partitioner implements CallSite {
     }
     chain.guard.enterSite(this);
     currentBatch = batch;
+    @Nullable Object[] keys = new Object[batch.size()];
+    int[] hashes = new int[batch.size()];
+    if (keyLoop != null && !chain.guard.hasSkips()) {
+      keyLoop.selectKeys(batch, keys, hashes);
+    }
     for (int index = 0; index < batch.size(); index++) {
       currentIndex = index;
-      tryRouteRecord(batch.getRecord(index), batch.getKeyIndex(index), batch.getPosition(index));
+      tryRouteRecord(batch, index, keys[index], hashes[index]);
       if (edge.isBroadcast()) {
         chain.output.storeFullChunks();
       }
@@ -116,15 +126,22 @@ final class Partitioner implements CallSite {
     firstCallNumber += batch.size();
   }
 
-  private void tryRouteRecord(Object record, int keyIndex, long position) {
+  /** {@code key} is null unless the {@link KeyLoop} has selected it. */
+  private void tryRouteRecord(RecordBatch batch, int index, @Nullable Object key, int hash) {
+    Object record = batch.getRecord(index);
     try {
       chain.checkCall(this);
-      routeRecord(record, keyIndex, position);
+      if (key == null) {
+        routeRecord(record, batch.getKeyIndex(index), batch.getPosition(index));
+      } else {
+        checkKey(record, key);
+        routeToShard(record, key, hash % shardCount, batch.getPosition(index));
+      }
     } catch (Exception | AssertionError e) {
-      chain.deadLetters.addRecord(
-          edge, keySelector == null ? chain.findKey(keyIndex) : null, record, e, checksum);
+      Object inheritedKey = keySelector == null ? chain.findKey(batch.getKeyIndex(index)) : null;
+      chain.deadLetters.addRecord(edge, inheritedKey, record, e, checksum);
     } catch (StackOverflowError e) {
-      chain.handleOverflow(this, e, () -> tryRouteRecord(record, keyIndex, position));
+      chain.handleOverflow(this, e, () -> tryRouteRecord(batch, index, null, 0));
     }
   }
 
@@ -136,11 +153,18 @@ final class Partitioner implements CallSite {
     }
     Object key = keySelector == null ? chain.findKey(keyIndex) : keySelector.apply(record);
     Objects.requireNonNull(key, "the key is null");
+    checkKey(record, key);
+    routeToShard(record, key, chain.shardSelector.selectShard(keyType, key, shardCount), position);
+  }
+
+  private void checkKey(Object record, Object key) {
     chain.reportKey(edge, key);
     if (legacyKeyCheck != null) {
       legacyKeyCheck.accept(record, key);
     }
-    int shard = chain.shardSelector.selectShard(keyType, key, shardCount);
+  }
+
+  private void routeToShard(Object record, Object key, int shard, long position) {
     if (localTarget != null && shard == chain.task.shard()) {
       localTarget.getInputs().add(record, chain.getKeys().add(key), position, edge);
     } else {

@@ -31,11 +31,12 @@ final class PageAllocator {
 
   /** Returns room for a new entry. A large one gets a page of exactly its size. */
   long allocateEntry(int size) {
-    shared.recordGrowth(size);
-    if (size > shared.pageBytes / 4) {
-      return allocatePage(size).allocateEntry(size);
-    }
-    return allocateInOpenPage(NEW_PAGES_INDEX, size);
+    return allocateNewEntry(NEW_PAGES_INDEX, size);
+  }
+
+  /** Like {@link #allocateEntry}, among the survivors. */
+  long allocateHotEntry(int size) {
+    return allocateNewEntry(SURVIVOR_PAGES_INDEX, size);
   }
 
   long allocateSurvivor(int size) {
@@ -61,6 +62,13 @@ final class PageAllocator {
 
   long getAllocatedBytes() {
     return allocatedBytes;
+  }
+
+  private long allocateNewEntry(int pairIndex, int size) {
+    shared.recordGrowth(size);
+    return size > shared.pageBytes / 4
+        ? allocatePage(size).allocateEntry(size)
+        : allocateInOpenPage(pairIndex, size);
   }
 
   private long allocateInOpenPage(int pairIndex, int size) {

@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A returned address is valid until the next write or {@link SharedCache#evictEntries}.
  */
 public final class TaskCache {
+  private static final int LINKED_SPARE_BYTES = 16;
+
   private final SharedCache shared;
   private final PageAllocator pages;
   private final HashIndex index;
@@ -287,8 +289,9 @@ public final class TaskCache {
     if (CacheEntry.isDirty(entry)) {
       dirty.markModified(entry); // An export has counted the old size.
     }
-    int size = CacheEntry.computeCopySize(entry, linkCount);
-    long copy = pages.allocateEntry(size);
+    // Such entries are hot, so they are kept dense, and away from those that resizes leave behind.
+    int size = CacheEntry.computeCopySize(entry, linkCount) + LINKED_SPARE_BYTES;
+    long copy = pages.allocateHotEntry(size);
     CacheEntry.copyContent(entry, copy, size);
     CacheEntry.setLinkCount(copy, linkCount);
     replaceEntry(entry, copy);
