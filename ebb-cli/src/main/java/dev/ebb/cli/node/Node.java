@@ -1,5 +1,7 @@
 package dev.ebb.cli.node;
 
+import dev.ebb.log.AppendMessage;
+import dev.ebb.cluster.system.Strand;
 import dev.ebb.cli.node.NodeOptions.Role;
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.Outcome;
@@ -64,7 +66,7 @@ final class Node {
       throws IOException {
     this.coordinator = coordinator;
     this.options = options;
-    this.replicaLoop = replicaLoop;
+    this.replicaLoop = new Strand(replicaLoop, AppendMessage.PROTOCOL);
     this.network = network;
     this.clusterIdFile = clusterIdFile;
     this.workerRole = workerRole;

@@ -48,6 +48,14 @@ public interface EventLoop extends Executor {
    */
   <T> CompletableFuture<T> offload(Callable<T> work);
 
+  /**
+   * Like {@link #offload}, for the work that the current message asks for. The thread of that
+   * message's connection may run it, and reads no further message meanwhile.
+   */
+  default <T> CompletableFuture<T> offloadToConnection(Callable<T> work) {
+    return offload(work);
+  }
+
   /** Like {@link #offload}, on a thread that gets little CPU time while an event loop is busy. */
   <T> CompletableFuture<T> offloadAtLowPriority(Callable<T> work);
 

@@ -4,7 +4,7 @@ import dev.ebb.cluster.io.Connection;
 
 /** The life cycle that every connection has: no callback follows a close. */
 abstract sealed class AbstractConnection<M> implements Connection<M>
-    permits LoopbackConnection, SocketConnection {
+    permits LoopbackConnection, SocketConnection, StrandConnection {
   final Endpoint<M> endpoint;
   private boolean isOpen = true;
 
@@ -27,6 +27,11 @@ abstract sealed class AbstractConnection<M> implements Connection<M>
       endpoint.releaseAction().accept(this);
       closeTransport();
     }
+  }
+
+  /** Hands a server's end to its listener. Call it on the loop. */
+  final void reportAccepted() {
+    endpoint.acceptAction().accept(this);
   }
 
   /** Passes {@code message} to the receiver. Call it on the loop. */

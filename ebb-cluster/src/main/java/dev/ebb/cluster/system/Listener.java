@@ -17,26 +17,27 @@ final class Listener<M> {
   private static final Logger LOG = LoggerFactory.getLogger(Listener.class);
 
   private final Protocol<M> protocol;
-  private final NettyEventLoop loop;
+  private final GuardedLoop loop;
   private final Receiver<M> receiver;
   private final Set<Connection<M>> connections = new HashSet<>();
   private boolean isCancelled;
 
-  Listener(Protocol<M> protocol, NettyEventLoop loop, Receiver<M> receiver) {
+  Listener(Protocol<M> protocol, GuardedLoop loop, Receiver<M> receiver) {
     this.protocol = protocol;
     this.loop = loop;
     this.receiver = receiver;
   }
 
-  /** Returns the end of a connection that this listener serves. */
-  Endpoint<M> getEndpoint() {
-    return new Endpoint<>(protocol, loop, receiver, connections::remove);
+  /** Returns the end of a new connection, whose loop is a {@link NettyEventLoop}. */
+  Endpoint<M> createEndpoint() {
+    var endpoint = new Endpoint<>(protocol, loop, receiver, this::accept, connections::remove);
+    return loop instanceof Strand strand
+        ? StrandConnection.createServerEndpoint(strand, endpoint)
+        : endpoint;
   }
 
-  /**
-   * Takes over {@code connection}, or closes it if this is cancelled or full. Call it on the loop.
-   */
-  void accept(Connection<M> connection) {
+  /** Takes over {@code connection}, or closes it if this is cancelled or full. */
+  private void accept(Connection<M> connection) {
     if (isCancelled) {
       connection.close();
     } else if (connections.size() >= MAX_CONNECTIONS) {
@@ -49,7 +50,7 @@ final class Listener<M> {
   }
 
   void cancel() {
-    if (!loop.getNettyLoop().inEventLoop()) {
+    if (!loop.isCurrent()) {
       loop.execute(this::cancel);
       return;
     }

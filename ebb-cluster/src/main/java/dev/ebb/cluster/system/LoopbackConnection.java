@@ -17,10 +17,10 @@ final class LoopbackConnection<M> extends AbstractConnection<M> {
     if (listener == null) {
       client.reportBroken();
     } else {
-      var server = new LoopbackConnection<>(listener.getEndpoint());
+      var server = new LoopbackConnection<>(listener.createEndpoint());
       client.peer = server;
       server.peer = client;
-      server.endpoint.loop().execute(() -> listener.accept(server));
+      server.endpoint.loop().execute(server::reportAccepted);
     }
     return client;
   }

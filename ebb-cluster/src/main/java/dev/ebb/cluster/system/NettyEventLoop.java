@@ -2,7 +2,6 @@ package dev.ebb.cluster.system;
 
 import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.ClusterClock;
-import dev.ebb.cluster.io.EventLoop;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
@@ -30,7 +29,7 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** An event loop on one thread, which also serves Netty channels through epoll. */
-public final class NettyEventLoop implements EventLoop, AutoCloseable {
+public final class NettyEventLoop implements GuardedLoop, AutoCloseable {
   /** The class of the listening channels that {@link #getNettyLoop} can serve. */
   public static final Class<? extends ServerSocketChannel> SERVER_CHANNEL_CLASS =
       EpollServerSocketChannel.class;
@@ -52,8 +51,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   /** One thread per index, so that an action finds its data in the same core's cache again. */
   private final List<ExecutorService> parallelThreads = new ArrayList<>();
 
-  /** Seeded by the operating system, since it draws tokens that no other run may repeat. */
-  private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
+  private final RandomGenerator random = createRandom();
 
   /**
    * Starts a loop on a daemon thread.
@@ -83,10 +81,12 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     return nettyLoop;
   }
 
-  /**
-   * Runs {@code action} now, and passes its exception to the fatal handler. Channel handlers need
-   * this, since Netty only logs what they throw.
-   */
+  @Override
+  public boolean isCurrent() {
+    return nettyLoop.inEventLoop();
+  }
+
+  @Override
   public void runGuarded(Runnable action) {
     try {
       action.run();
@@ -212,19 +212,30 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     }
   }
 
-  private <T> CompletableFuture<T> offloadTo(Executor pool, Callable<T> work) {
-    var future = new CompletableFuture<T>();
-    executeUnlessClosed(pool, () -> runGuarded(() -> runWork(work, future)));
-    return future;
+  /** Seeded by the operating system, since a loop draws tokens that no other run may repeat. */
+  static RandomGenerator createRandom() {
+    return new SplittableRandom(new SecureRandom().nextLong());
   }
 
-  private <T> void runWork(Callable<T> work, CompletableFuture<T> future) {
+  /** Starts another loop with the same fatal handler. */
+  NettyEventLoop createSibling(String name) {
+    return new NettyEventLoop(name, fatalHandler);
+  }
+
+  /** Runs {@code work}, and has {@code loop} complete {@code future} with its outcome. */
+  static <T> void runWork(Callable<T> work, CompletableFuture<T> future, Executor loop) {
     try {
       T result = work.call();
-      execute(() -> future.complete(result));
+      loop.execute(() -> future.complete(result));
     } catch (Exception failure) {
-      execute(() -> future.completeExceptionally(failure));
+      loop.execute(() -> future.completeExceptionally(failure));
     }
+  }
+
+  private <T> CompletableFuture<T> offloadTo(Executor pool, Callable<T> work) {
+    var future = new CompletableFuture<T>();
+    executeUnlessClosed(pool, () -> runGuarded(() -> runWork(work, future, this)));
+    return future;
   }
 
   private void executeUnlessClosed(Executor executor, Runnable action) {

@@ -63,7 +63,8 @@ public final class NettyNetwork implements Network, AutoCloseable {
   private final Address address;
 
   /**
-   * Starts to listen. Every loop that is passed to this network must be a {@link NettyEventLoop}.
+   * Starts to listen. Every loop that is passed to this network must be a {@link NettyEventLoop}
+   * or a {@link Strand}.
    *
    * @param acceptLoop reads the greetings, so it should not run user code
    * @param bindAddress port 0 chooses a free port
@@ -102,7 +103,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
 
   @Override
   public <M> Cancellable listen(Protocol<M> protocol, EventLoop loop, Receiver<M> receiver) {
-    var listener = new Listener<>(protocol, (NettyEventLoop) loop, receiver);
+    var listener = new Listener<>(protocol, (GuardedLoop) loop, receiver);
     String greeting = createGreeting(protocol);
     if (listeners.putIfAbsent(greeting, listener) != null) {
       throw new IllegalStateException("protocol '" + protocol.name() + "' already has a listener");
@@ -116,10 +117,17 @@ public final class NettyNetwork implements Network, AutoCloseable {
   @Override
   public <M> Connection<M> connect(
       Address target, Protocol<M> protocol, EventLoop loop, Receiver<M> receiver) {
-    var endpoint = new Endpoint<>(protocol, (NettyEventLoop) loop, receiver, _ -> {});
+    var endpoint = new Endpoint<>(protocol, (GuardedLoop) loop, receiver, _ -> {}, _ -> {});
+    return loop instanceof Strand strand
+        ? StrandConnection.connect(strand, endpoint, transport -> connect(target, transport))
+        : connect(target, endpoint);
+  }
+
+  private <M> Connection<M> connect(Address target, Endpoint<M> endpoint) {
+    EventLoop loop = endpoint.loop();
     if (target.equals(address)) {
       @SuppressWarnings("unchecked") // A name and a version identify one message type.
-      var listener = (Listener<M>) listeners.get(createGreeting(protocol));
+      var listener = (Listener<M>) listeners.get(createGreeting(endpoint.protocol()));
       return LoopbackConnection.connect(endpoint, listener);
     }
     var connection =
@@ -127,7 +135,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
             endpoint,
             trafficByTarget
                 .computeIfAbsent(target, _ -> new ConcurrentHashMap<>())
-                .computeIfAbsent(protocol.name(), _ -> new TrafficCounter(traffic)),
+                .computeIfAbsent(endpoint.protocol().name(), _ -> new TrafficCounter(traffic)),
             frameBudget);
     loop.whenComplete(
         // Resolving a host name blocks.
@@ -171,7 +179,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
     }
     ChannelFuture connecting =
         new Bootstrap()
-            .group(connection.endpoint.loop().getNettyLoop())
+            .group(connection.getNettyLoop())
             .channel(NettyEventLoop.CHANNEL_CLASS)
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, (int) CONNECT_TIMEOUT.toMillis())
             .handler(createInitializer(channel -> attachClient(channel, connection)))
@@ -248,15 +256,17 @@ public final class NettyNetwork implements Network, AutoCloseable {
   }
 
   private <M> void moveToListener(Channel channel, Listener<M> listener, Handshake handshake) {
-    var connection = new SocketConnection<>(listener.getEndpoint(), traffic, frameBudget);
-    EventLoopGroup targetLoop = connection.endpoint.loop().getNettyLoop();
+    var connection = new SocketConnection<>(listener.createEndpoint(), traffic, frameBudget);
+    EventLoopGroup targetLoop = connection.getNettyLoop();
     ChannelFuture registration = targetLoop.register(channel);
     registration.addListener(
         _ -> {
           if (registration.isSuccess()) {
             connection.attach(channel, null);
             handshake.sendServerProof();
-            listener.accept(connection);
+            connection.reportAccepted();
+          } else {
+            connection.abort();
           }
         });
   }

@@ -1,5 +1,6 @@
 package dev.ebb.cluster.system;
 
+import io.netty.channel.IoEventLoop;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.DecodingException;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("FutureReturnValueIgnored") // Every failure ends in the channel's close future.
 final class SocketConnection<M> extends AbstractConnection<M> {
   /** How long a closed connection keeps trying to write its last messages. */
-  private static final Duration LINGER_TIMEOUT = Duration.ofSeconds(1);
+  static final Duration LINGER_TIMEOUT = Duration.ofSeconds(1);
 
   private static final int MAX_RETAINED_ENCODER_BYTES = 4 << 20;
   private static final ThreadLocal<Encoder> ENCODER = ThreadLocal.withInitial(Encoder::new);
@@ -32,7 +33,8 @@ final class SocketConnection<M> extends AbstractConnection<M> {
   /** Until the peer is authenticated, this takes its frames, and messages wait in memory. */
   private @Nullable Predicate<byte[]> pendingHandshake;
 
-  private long queuedBytes;
+  @SuppressWarnings("NonAtomicVolatileUpdate") // Only the loop writes it, and a strand reads it.
+  private volatile long queuedBytes;
 
   SocketConnection(Endpoint<M> endpoint, TrafficCounter traffic, FrameBudget frameBudget) {
     super(endpoint);
@@ -60,6 +62,10 @@ final class SocketConnection<M> extends AbstractConnection<M> {
         .pipeline()
         .addLast(new FrameDecoder(Network.MAX_MESSAGE_BYTES, frameBudget, this::onFrame));
     newChannel.closeFuture().addListener(_ -> abort());
+  }
+
+  IoEventLoop getNettyLoop() {
+    return ((NettyEventLoop) endpoint.loop()).getNettyLoop();
   }
 
   /** Gives up on the peer, and on the messages that wait for it. */

@@ -94,7 +94,7 @@ final class StoredSegment {
   }
 
   boolean isIdle() {
-    return runningBatch == null && readCount == 0;
+    return findLastBatch() == null && readCount == 0;
   }
 
   /** Returns the durable entries, which takes a scan the first time after a restart. */
@@ -107,7 +107,7 @@ final class StoredSegment {
 
   /** Like {@link #findExtent}, but scans the file again. The segment must be sealed. */
   CompletableFuture<Segment.Extent> verifyExtent() {
-    Batch lastBatch = nextBatch != null ? nextBatch : runningBatch;
+    Batch lastBatch = findLastBatch();
     if (lastBatch != null) {
       return lastBatch.completion().thenCompose(_ -> verifyExtent());
     }
@@ -132,7 +132,7 @@ final class StoredSegment {
     if (recovery == null || recovery.state() != Future.State.SUCCESS) {
       return CompletableFuture.failedFuture(new IOException("the segment must be scanned first"));
     }
-    if (durableExtent.isEmpty() && runningBatch == null) {
+    if (durableExtent.isEmpty() && findLastBatch() == null) {
       durableExtent = new Segment.Extent(startIndex, startIndex);
       nextIndex = startIndex;
     }
@@ -145,7 +145,7 @@ final class StoredSegment {
     if (entryIndex == nextIndex) {
       enqueueEntry(entry);
     }
-    Batch lastBatch = nextBatch != null ? nextBatch : runningBatch;
+    Batch lastBatch = findLastBatch();
     return lastBatch != null
         ? lastBatch.completion()
         : CompletableFuture.completedFuture(durableExtent);
@@ -180,15 +180,19 @@ final class StoredSegment {
     file.content().close();
   }
 
+  private @Nullable Batch findLastBatch() {
+    return nextBatch != null ? nextBatch : runningBatch;
+  }
+
   private void enqueueEntry(Entry entry) {
     if (nextBatch == null) {
       nextBatch = new Batch(new ArrayList<>(), new CompletableFuture<>());
+      if (runningBatch == null) {
+        loop.execute(this::writeNextBatch); // After the other entries that have been read.
+      }
     }
     nextBatch.entries().add(entry);
     nextIndex++;
-    if (runningBatch == null) {
-      writeNextBatch();
-    }
   }
 
   private void writeNextBatch() {
@@ -202,7 +206,7 @@ final class StoredSegment {
     long firstIndex = durableExtent.endIndex();
     long knownEndIndex = acknowledgedEndIndex;
     loop.whenComplete(
-        loop.offload(
+        loop.offloadToConnection(
             () -> store.writeEntries(file, position, firstIndex, knownEndIndex, batch.entries())),
         endPosition -> {
           durablePosition = endPosition;
@@ -233,7 +237,7 @@ final class StoredSegment {
   private void markDamaged() {
     isSealed = true;
     // A write in progress would restore the extent. The next read then fails in the same way.
-    if (runningBatch == null && recovery != null && recovery.isDone()) {
+    if (findLastBatch() == null && recovery != null && recovery.isDone()) {
       isDamaged = true;
       recovery = null;
     }
