@@ -1,5 +1,6 @@
 package dev.ebb.worker;
 
+import dev.ebb.cluster.io.AlignedTimer;
 import dev.ebb.cluster.Outcome;
 import dev.ebb.cluster.control.ControlPlane;
 import dev.ebb.cluster.io.Cancellable;
@@ -58,7 +59,7 @@ final class Rollout implements AutoCloseable {
     control = worker.control();
     services = worker.taskServices();
     versions = services.versions();
-    steps = loop.schedulePeriodically(STEP_INTERVAL, this::runStep);
+    steps = new AlignedTimer(loop, STEP_INTERVAL, this::runStep);
   }
 
   /** Adopts the deployment and the candidate that the coordinators have announced. */

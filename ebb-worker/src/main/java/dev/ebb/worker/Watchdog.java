@@ -1,5 +1,6 @@
 package dev.ebb.worker;
 
+import dev.ebb.cluster.io.AlignedTimer;
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.control.ControlPlane;
 import dev.ebb.cluster.control.WatchdogSession;
@@ -67,7 +68,7 @@ final class Watchdog implements AutoCloseable {
     recordTimeout = environment.recordTimeout();
     worker = control.getSelf().getIncarnation();
     candidate = control.getCandidate();
-    checks = loop.schedulePeriodically(CHECK_INTERVAL, this::checkProgress);
+    checks = new AlignedTimer(loop, CHECK_INTERVAL, this::checkProgress);
   }
 
   /** Shows that the worker's loop, which must be the caller, is not blocked. */

@@ -145,7 +145,7 @@ public final class Worker implements AutoCloseable {
         new IsolationDetector(
             control::isLeaderResponsive, () -> !table.isEmpty(), groupCommit::probeLog);
     isolationCheck =
-        loop.schedulePeriodically(IsolationDetector.CHECK_INTERVAL, isolation::checkConnectivity);
+        new AlignedTimer(loop, IsolationDetector.CHECK_INTERVAL, isolation::checkConnectivity);
     topicService =
         new WorkerTopicService(
             loop,

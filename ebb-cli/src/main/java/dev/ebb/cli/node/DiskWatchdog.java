@@ -1,5 +1,6 @@
 package dev.ebb.cli.node;
 
+import dev.ebb.cluster.io.AlignedTimer;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.system.PendingWrites;
 import dev.ebb.cluster.system.StallDetector;
@@ -39,7 +40,7 @@ final class DiskWatchdog {
     this.onSlow = onSlow;
     this.writes = writes;
     this.onStalled = onStalled;
-    loop.execute(() -> loop.schedulePeriodically(POLL_INTERVAL, this::pollWrites));
+    loop.execute(() -> new AlignedTimer(loop, POLL_INTERVAL, this::pollWrites));
   }
 
   Optional<String> findProblem() {

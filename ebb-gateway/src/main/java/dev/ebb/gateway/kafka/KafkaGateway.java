@@ -1,5 +1,6 @@
 package dev.ebb.gateway.kafka;
 
+import dev.ebb.cluster.io.AlignedTimer;
 import dev.ebb.cluster.Address;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.io.Cancellable;
@@ -93,9 +94,9 @@ public final class KafkaGateway implements AutoCloseable {
     this.listener = binding.channel();
     this.port = ((InetSocketAddress) listener.localAddress()).getPort();
     this.timeoutCheck =
-        loop.schedulePeriodically(ConnectionTimeouts.CHECK_INTERVAL, this::checkTimeouts);
+        new AlignedTimer(loop, ConnectionTimeouts.CHECK_INTERVAL, this::checkTimeouts);
     this.isolationCheck =
-        loop.schedulePeriodically(ISOLATION_CHECK_INTERVAL, this::disconnectIfIsolated);
+        new AlignedTimer(loop, ISOLATION_CHECK_INTERVAL, this::disconnectIfIsolated);
   }
 
   /**

@@ -1,5 +1,6 @@
 package dev.ebb.state.engine;
 
+import dev.ebb.cluster.io.AlignedTimer;
 import dev.ebb.cluster.Address;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.background.BackgroundScheduler;
@@ -108,7 +109,7 @@ public final class StateEngine implements AutoCloseable {
     downloader = new Downloader(services);
     reclaimer = new DiskReclaimer(services, memory::listStores);
     listener = network.listen(PeerMessage.PROTOCOL, loop, new PeerServer(files, background));
-    ticker = loop.schedulePeriodically(TICK_PERIOD, this::onTick);
+    ticker = new AlignedTimer(loop, TICK_PERIOD, this::onTick);
   }
 
   /**

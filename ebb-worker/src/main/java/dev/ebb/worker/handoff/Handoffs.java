@@ -1,5 +1,6 @@
 package dev.ebb.worker.handoff;
 
+import dev.ebb.cluster.io.AlignedTimer;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.TaskId;
@@ -74,7 +75,7 @@ public final class Handoffs implements AutoCloseable {
         new PeerLink.Context(
             loop, self, policy, services.metrics(), isSingleMachine, this::scheduleRetry);
     links = new PeerLinks(context, network, control, tunnels);
-    pathUpdates = loop.schedulePeriodically(PATH_UPDATE_INTERVAL, this::updatePaths);
+    pathUpdates = new AlignedTimer(loop, PATH_UPDATE_INTERVAL, this::updatePaths);
     updatePaths();
   }
 

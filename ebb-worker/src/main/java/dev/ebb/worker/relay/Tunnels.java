@@ -1,5 +1,6 @@
 package dev.ebb.worker.relay;
 
+import dev.ebb.cluster.io.AlignedTimer;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Decoder;
@@ -77,7 +78,7 @@ public final class Tunnels<M> implements AutoCloseable {
             routerLoop,
             listener -> new PacketRouter(routerLoop, network, self, relayMap, ticks, listener),
             new RouterListener());
-    sweep = loop.schedulePeriodically(SWEEP_INTERVAL, this::closeIdleTunnels);
+    sweep = new AlignedTimer(loop, SWEEP_INTERVAL, this::closeIdleTunnels);
   }
 
   public RelayMap getRelayMap() {
