@@ -1,5 +1,6 @@
 package dev.ebb.worker;
 
+import dev.ebb.worker.task.WaveTiming;
 import dev.ebb.cluster.Address;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.background.BackgroundScheduler;
@@ -217,7 +218,7 @@ public final class Worker implements AutoCloseable {
             control,
             control.getSelf().getIncarnation(),
             Compression.createCompressor(environment.isSingleMachine()),
-            control::getFlushInterval,
+            new WaveTiming(control::getFlushInterval, versions::getPromptDepth),
             this::flushHandoffs);
     var background = new BackgroundScheduler(loop);
     var stateEngine =

@@ -17,7 +17,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongConsumer;
-import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
 /**
@@ -47,6 +46,7 @@ public final class GroupCommit implements AutoCloseable {
   private record Entry(long index, long appendNanos, List<Runnable> callbacks) {}
 
   private final EventLoop loop;
+  private final WaveTiming timing;
   private final LogWriter log;
   private final LogParts logParts;
   private final Runnable onEntriesDurable;
@@ -65,12 +65,13 @@ public final class GroupCommit implements AutoCloseable {
       MetadataClient metadata,
       Incarnation self,
       UnaryOperator<Bytes> compressor,
-      Supplier<Duration> flushInterval,
+      WaveTiming timing,
       Runnable onEntriesDurable) {
     this.loop = loop;
-    batchRounds = new RoundQueue(loop, flushInterval, Task::sealBlock, this::commit);
-    sliceRounds = new RoundQueue(loop, flushInterval, Task::sealBlockWithPriority, this::commit);
-    lateBlockTrigger = new RoundTrigger(loop, flushInterval, () -> commit(new Round()));
+    this.timing = timing;
+    batchRounds = new RoundQueue(loop, timing, Task::sealBlock, this::commit);
+    sliceRounds = new RoundQueue(loop, timing, Task::sealBlockWithPriority, this::commit);
+    lateBlockTrigger = new RoundTrigger(loop, timing, () -> commit(new Round()));
     deferredRounds = new DeferredRounds(loop, () -> commitNow(_ -> {}));
     logParts = new LogParts(compressor);
     this.onEntriesDurable = onEntriesDurable;
@@ -176,6 +177,10 @@ public final class GroupCommit implements AutoCloseable {
     lateBlockTrigger.close();
     deferredRounds.close();
     log.close();
+  }
+
+  WaveTiming getTiming() {
+    return timing;
   }
 
   boolean hasCapacity() {

@@ -1,12 +1,10 @@
 package dev.ebb.worker.task;
 
 import dev.ebb.cluster.io.EventLoop;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 
 /**
  * Decides when the rounds of one kind of input start, and when they are committed, which is in the
@@ -24,7 +22,7 @@ final class RoundQueue implements AutoCloseable {
   }
 
   private final EventLoop loop;
-  private final Supplier<Duration> flushInterval;
+  private final WaveTiming timing;
   private final Consumer<Task> sealer;
   private final Consumer<Round> committer;
   private final DeadlineTimer startTimer;
@@ -40,11 +38,11 @@ final class RoundQueue implements AutoCloseable {
 
   RoundQueue(
       EventLoop loop,
-      Supplier<Duration> flushInterval,
+      WaveTiming timing,
       Consumer<Task> sealer,
       Consumer<Round> committer) {
     this.loop = loop;
-    this.flushInterval = flushInterval;
+    this.timing = timing;
     this.sealer = sealer;
     this.committer = committer;
     startTimer = new DeadlineTimer(loop, this::startRound);
@@ -58,7 +56,7 @@ final class RoundQueue implements AutoCloseable {
   /** Returns the trigger for the waves from {@code upstream}, each of which starts a round. */
   RoundTrigger getTrigger(int upstream) {
     return triggersByUpstream.computeIfAbsent(
-        upstream, _ -> new RoundTrigger(loop, flushInterval, this::startRound));
+        upstream, _ -> new RoundTrigger(loop, timing, this::startRound));
   }
 
   /** Starts a round for the inputs that belong to no wave, unless one is about to do that. */
@@ -149,14 +147,14 @@ final class RoundQueue implements AutoCloseable {
   /** A round waits up to an interval for the CPU, and after that only briefly for state reads. */
   private long findCommitNanos(StartedRound started) {
     long nowNanos = loop.getNanoTime();
-    long deadlineNanos = started.startNanos + flushInterval.get().toNanos();
+    long deadlineNanos = started.startNanos + timing.getIntervalNanos();
     if (started.round.hasUnfinishedTask(Task::canProcess)) {
       return deadlineNanos;
     }
     if (!started.round.hasUnfinishedTask(Task::isWaitingForStore)) {
       return nowNanos;
     }
-    long timeoutNanos = RoundTrigger.computeTimeoutNanos(flushInterval.get());
+    long timeoutNanos = timing.getTimeoutNanos();
     started.storeDeadlineNanos = Math.min(started.storeDeadlineNanos, nowNanos + timeoutNanos / 2);
     return Math.min(deadlineNanos, started.storeDeadlineNanos);
   }
