@@ -44,7 +44,6 @@ public final class PipelineVersions {
   private final int coreCount;
   private Deployment current;
   private Set<Integer> promptSenders;
-  private int promptDepth;
 
   /** Kept apart, since its version number may go to another deployment. */
   private @Nullable CandidateLoad candidate;
@@ -61,7 +60,6 @@ public final class PipelineVersions {
     this.loader = new VersionLoader(new ContentStore(store), loader);
     current = deployment;
     promptSenders = deployment.layout().findPromptSenders();
-    promptDepth = deployment.layout().getPromptDepth();
     LoadedPipeline loaded = loader.loadPipeline(deployment);
     coreCount = loaded.topologies().size();
     loadsByVersion.put(deployment.getVersion(), CompletableFuture.completedFuture(loaded));
@@ -83,11 +81,6 @@ public final class PipelineVersions {
   /** See {@link Layout#findPromptSenders}. */
   public boolean isPromptSender(int chain) {
     return promptSenders.contains(chain);
-  }
-
-  /** See {@link Layout#getPromptDepth}. */
-  public int getPromptDepth() {
-    return promptDepth;
   }
 
   /**
@@ -140,7 +133,6 @@ public final class PipelineVersions {
     }
     current = deployment;
     promptSenders = deployment.layout().findPromptSenders();
-    promptDepth = deployment.layout().getPromptDepth();
     if (candidate != null && candidate.deployment.equals(deployment)) {
       addLoad(deployment.getVersion(), candidate.result);
       candidate = null;

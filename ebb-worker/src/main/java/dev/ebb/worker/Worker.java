@@ -1,6 +1,5 @@
 package dev.ebb.worker;
 
-import dev.ebb.worker.task.WaveTiming;
 import dev.ebb.cluster.Address;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.background.BackgroundScheduler;
@@ -218,7 +217,7 @@ public final class Worker implements AutoCloseable {
             control,
             control.getSelf().getIncarnation(),
             Compression.createCompressor(environment.isSingleMachine()),
-            new WaveTiming(control::getFlushInterval, versions::getPromptDepth),
+            control::getFlushInterval,
             this::flushHandoffs);
     var background = new BackgroundScheduler(loop);
     var stateEngine =

@@ -18,11 +18,8 @@ final class FlushInterval {
   /** The mean part of an interval in which a chain processes and commits a wave. */
   private static final double INTERVALS_PER_CHAIN = 0.5;
 
-  /**
-   * Leaves a shallow pipeline over half of the limit for slow machines. See
-   * journal/decisions/fixed-cost.md.
-   */
-  private static final double MIN_INTERVAL_COUNT = 6;
+  /** A short timer adds a whole interval, however few chains there are. */
+  private static final double MIN_INTERVAL_COUNT = 3;
 
   private FlushInterval() {}
 

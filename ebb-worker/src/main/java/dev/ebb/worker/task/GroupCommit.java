@@ -17,6 +17,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
 /**
@@ -46,7 +47,6 @@ public final class GroupCommit implements AutoCloseable {
   private record Entry(long index, long appendNanos, List<Runnable> callbacks) {}
 
   private final EventLoop loop;
-  private final WaveTiming timing;
   private final LogWriter log;
   private final LogParts logParts;
   private final Runnable onEntriesDurable;
@@ -65,13 +65,12 @@ public final class GroupCommit implements AutoCloseable {
       MetadataClient metadata,
       Incarnation self,
       UnaryOperator<Bytes> compressor,
-      WaveTiming timing,
+      Supplier<Duration> flushInterval,
       Runnable onEntriesDurable) {
     this.loop = loop;
-    this.timing = timing;
-    batchRounds = new RoundQueue(loop, timing, Task::sealBlock, this::commit);
-    sliceRounds = new RoundQueue(loop, timing, Task::sealBlockWithPriority, this::commit);
-    lateBlockTrigger = new RoundTrigger(loop, timing, () -> commit(new Round()));
+    batchRounds = new RoundQueue(loop, flushInterval, Task::sealBlock, this::commit);
+    sliceRounds = new RoundQueue(loop, flushInterval, Task::sealBlockWithPriority, this::commit);
+    lateBlockTrigger = new RoundTrigger(loop, flushInterval, () -> commit(new Round()));
     deferredRounds = new DeferredRounds(loop, () -> commitNow(_ -> {}));
     logParts = new LogParts(compressor);
     this.onEntriesDurable = onEntriesDurable;
@@ -177,10 +176,6 @@ public final class GroupCommit implements AutoCloseable {
     lateBlockTrigger.close();
     deferredRounds.close();
     log.close();
-  }
-
-  WaveTiming getTiming() {
-    return timing;
   }
 
   boolean hasCapacity() {

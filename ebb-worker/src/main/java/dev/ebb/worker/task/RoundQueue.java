@@ -1,10 +1,12 @@
 package dev.ebb.worker.task;
 
 import dev.ebb.cluster.io.EventLoop;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * Decides when the rounds of one kind of input start, and when they are committed, which is in the
@@ -22,7 +24,7 @@ final class RoundQueue implements AutoCloseable {
   }
 
   private final EventLoop loop;
-  private final WaveTiming timing;
+  private final Supplier<Duration> flushInterval;
   private final Consumer<Task> sealer;
   private final Consumer<Round> committer;
   private final DeadlineTimer startTimer;
@@ -38,11 +40,11 @@ final class RoundQueue implements AutoCloseable {
 
   RoundQueue(
       EventLoop loop,
-      WaveTiming timing,
+      Supplier<Duration> flushInterval,
       Consumer<Task> sealer,
       Consumer<Round> committer) {
     this.loop = loop;
-    this.timing = timing;
+    this.flushInterval = flushInterval;
     this.sealer = sealer;
     this.committer = committer;
     startTimer = new DeadlineTimer(loop, this::startRound);
@@ -56,7 +58,7 @@ final class RoundQueue implements AutoCloseable {
   /** Returns the trigger for the waves from {@code upstream}, each of which starts a round. */
   RoundTrigger getTrigger(int upstream) {
     return triggersByUpstream.computeIfAbsent(
-        upstream, _ -> new RoundTrigger(loop, timing, this::startRound));
+        upstream, _ -> new RoundTrigger(loop, flushInterval, this::startRound));
   }
 
   /** Starts a round for the inputs that belong to no wave, unless one is about to do that. */
@@ -147,14 +149,14 @@ final class RoundQueue implements AutoCloseable {
   /** A round waits up to an interval for the CPU, and after that only briefly for state reads. */
   private long findCommitNanos(StartedRound started) {
     long nowNanos = loop.getNanoTime();
-    long deadlineNanos = started.startNanos + timing.getIntervalNanos();
+    long deadlineNanos = started.startNanos + flushInterval.get().toNanos();
     if (started.round.hasUnfinishedTask(Task::canProcess)) {
       return deadlineNanos;
     }
     if (!started.round.hasUnfinishedTask(Task::isWaitingForStore)) {
       return nowNanos;
     }
-    long timeoutNanos = timing.getTimeoutNanos();
+    long timeoutNanos = RoundTrigger.computeTimeoutNanos(flushInterval.get());
     started.storeDeadlineNanos = Math.min(started.storeDeadlineNanos, nowNanos + timeoutNanos / 2);
     return Math.min(deadlineNanos, started.storeDeadlineNanos);
   }

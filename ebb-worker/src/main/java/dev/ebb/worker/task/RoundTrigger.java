@@ -1,7 +1,9 @@
 package dev.ebb.worker.task;
 
 import dev.ebb.cluster.io.EventLoop;
+import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.function.Supplier;
 
 /**
  * Detects the end of a wave, in which each of many senders delivers its input of one flush
@@ -9,8 +11,11 @@ import java.util.LinkedHashMap;
  * sender is due, or at a timeout after the first input. A straggler then causes another run.
  */
 public final class RoundTrigger implements AutoCloseable {
+  /** The timeout is also the least mean time between runs, so this bounds the cost of commits. */
+  private static final int TIMEOUTS_PER_INTERVAL = 3;
+
   private final EventLoop loop;
-  private final WaveTiming timing;
+  private final Supplier<Duration> flushInterval;
   private final Runnable action;
   private final DeadlineTimer timer;
 
@@ -21,12 +26,17 @@ public final class RoundTrigger implements AutoCloseable {
   private long firstInputNanos;
   private long earliestRunNanos;
 
-  public RoundTrigger(EventLoop loop, WaveTiming timing, Runnable action) {
+  public RoundTrigger(EventLoop loop, Supplier<Duration> flushInterval, Runnable action) {
     this.loop = loop;
-    this.timing = timing;
+    this.flushInterval = flushInterval;
     this.action = action;
     timer = new DeadlineTimer(loop, this::runAction);
     earliestRunNanos = loop.getNanoTime();
+  }
+
+  /** Returns the longest time for which the first input of a wave waits for the others. */
+  static long computeTimeoutNanos(Duration flushInterval) {
+    return flushInterval.toNanos() / TIMEOUTS_PER_INTERVAL;
   }
 
   /** Reports an input. The action never runs within this call. */
@@ -38,7 +48,7 @@ public final class RoundTrigger implements AutoCloseable {
       inputNanosBySender.values().removeIf(nanos -> getOverdueNanos(nanos) < nowNanos);
     }
     inputNanosBySender.putLast(sender, nowNanos);
-    long timeoutEndNanos = firstInputNanos + timing.getTimeoutNanos();
+    long timeoutEndNanos = firstInputNanos + getTimeoutNanos();
     boolean isSenderDue = getDueNanos(inputNanosBySender.firstEntry().getValue()) < timeoutEndNanos;
     timer.setDeadline(isSenderDue ? timeoutEndNanos : earliestRunNanos);
   }
@@ -64,16 +74,20 @@ public final class RoundTrigger implements AutoCloseable {
 
   private void runAction() {
     hasInput = false;
-    // One run per timeout bounds the cost. The bucket has two tokens, for a single straggler.
-    earliestRunNanos = Math.max(earliestRunNanos + timing.getTimeoutNanos(), loop.getNanoTime());
+    // A token bucket of size two, so that a single straggler does not wait.
+    earliestRunNanos = Math.max(earliestRunNanos + getTimeoutNanos(), loop.getNanoTime());
     action.run();
   }
 
   private long getDueNanos(long inputNanos) {
-    return inputNanos + timing.getIntervalNanos();
+    return inputNanos + flushInterval.get().toNanos();
   }
 
   private long getOverdueNanos(long inputNanos) {
-    return getDueNanos(inputNanos) + timing.getTimeoutNanos();
+    return getDueNanos(inputNanos) + getTimeoutNanos();
+  }
+
+  private long getTimeoutNanos() {
+    return computeTimeoutNanos(flushInterval.get());
   }
 }

@@ -39,7 +39,7 @@ public final class Ticker implements InputSchedule, AutoCloseable {
 
   @Override
   public long getStragglerTimeoutNanos() {
-    return groupCommit.getTiming().getTimeoutNanos();
+    return RoundTrigger.computeTimeoutNanos(Duration.ofNanos(schedule.get().intervalNanos()));
   }
 
   @Override

@@ -15,11 +15,10 @@ class RoundTriggerTest {
   private final EventLoop loop = simulation.addMachine("worker").getLoop();
   private final long startNanos = loop.getNanoTime();
   private final List<Integer> runTimesMs = new ArrayList<>();
-  private int promptDepth = 6;
   private final RoundTrigger trigger =
       new RoundTrigger(
           loop,
-          new WaveTiming(() -> Duration.ofMillis(90), () -> promptDepth),
+          () -> Duration.ofMillis(90),
           () -> runTimesMs.add((int) ((loop.getNanoTime() - startNanos) / 1_000_000)));
 
   @Test
@@ -36,16 +35,6 @@ class RoundTriggerTest {
     scheduleInputs("b", 0, 130);
 
     assertThat(collectRunTimesMs()).containsExactly(0, 120, 130);
-  }
-
-  @Test
-  void waitsLongerForAStragglerInAShallowPipeline() {
-    promptDepth = 1;
-    scheduleInputs("a", 0, 90, 180, 270);
-    scheduleInputs("b", 0, 130, 250);
-
-    // The input that misses the timeout at 240 joins the next wave, which is due within another.
-    assertThat(collectRunTimesMs()).containsExactly(0, 130, 240, 270);
   }
 
   @Test
