@@ -5,6 +5,8 @@
 On 14 one-core VMs, a worker at commit `7cd95514` took 0.22 of a core whatever its rate. A C++ program with the same traffic and syncs took 0.06,
 and with an interval of 50 ms had a p99 of 145 ms instead of 240. For Ebb a shorter interval made more windows late. The target was 0.10 at 50 ms.
 
+**It is missed, and the interval stays at 100 ms.**
+
 ## Method
 
 All figures are from `benchmarks/measure-fixed-cost` on shared AMD EPYC VMs with 32 CPUs, and every answer was correct. It gives each node a CPU and
@@ -47,11 +49,33 @@ three times. A range is that of the six phases.
 - **Appends on a strand.** The replica's loop read an append, a pool thread wrote it, and the loop answered. Now each writer's connection has a thread that does all three.
   That saves a fifth of all switches, but only 12% of the replica's time, or 0.5% of a core. A bare write and sync take 190 µs here, half of an append.
 - **The straggler timeout** was a third of the interval. Sources finish a wave further apart than 17 ms, so later chains committed twice. The longer one
-  saves over a quarter of all disk requests, and did not raise the latency. A deep pipeline keeps the third, as a record can meet the timeout in every chain.
-- **The young generation** went from 128 to 256 MiB, and not to 512. That would save a further 0.2% of a core for 256 MiB, and its garbage would hide a call that fills the heap from the `Watchdog`.
+  saves over a quarter of all disk requests, and did not raise the latency. At 100 ms the timeout is 33 ms anyway, so this left with the shorter interval.
+- **The young generation** went from 128 to 256 MiB, and not to 512. At 500,000 positions/s on five workers, collections took 0.5 to 0.8% of a core instead of 0.9 to 1.9%. 512 MiB would save about 0.3% more, and its garbage would hide a call that fills the heap from the `Watchdog`.
 - **Row codecs.** Each task defined its own hidden class for the rows of a state, 508 on one worker with 640 shards. The JVM compiled each, and again after every move.
   With one class per codec, C1 took 0.7% of a core instead of 5.9% a minute after the start, and the worker 48% instead of 65%. That is one pair of runs, one after the other.
 - **Aligned timers.** By their periods, a worker's permanent timers now wake it 4 times a second instead of about 20. That is below what the benchmark resolves.
+
+## The interval
+
+Five workers with noise and 12 producers had 500,000, 600,000 and 700,000 positions/s for 30 s each, and then 5,000. The three intervals ran side by side, and
+the builds before and after these changes took turns, three times. Both precede the faster data path. Cells have the three runs, and CPU time excludes the noise.
+
+| Build, interval | Late windows of 9 | Median window's p99, ms | % of a core at 600,000/s | At 5,000/s | Switches/s at 5,000/s |
+| --- | --- | --- | --- | --- | --- |
+| Before, 100 ms | 4; 1; 2 | 229; 268; 217 | 55; 57; 51 | 9.2; 8.2; 8.6 | 499 to 514 |
+| Before, 70 ms | 2; 1; 1 | 242; 258; 162 | 60; 62; 52 | 10.8; 9.3; 10.3 | 650 to 679 |
+| Before, 50 ms | 8; 6; 2 | 622; 430; 144 | 77; 70; 58 | 15.3; 12.2; 12.9 | 960 to 1,002 |
+| After, 100 ms | 0; 0; 0 | 258; 197; 203 | 61; 46; 48 | 8.8; 7.4; 7.9 | 398 to 406 |
+| After, 70 ms | 2; 0; 0 | 274; 159; 161 | 65; 50; 50 | 11.2; 9.8; 9.8 | 512 to 531 |
+| After, 50 ms | 2; 0; 0 | 218; 123; 146 | 71; 51; 57 | 13.1; 10.4; 11.7 | 668 to 683 |
+
+The host itself was busy in the first two runs before the changes and the first after them, so only the third runs compare the builds. At 100 ms they differ by 4 to 8%.
+
+In the quiet runs, 50 ms lowers the p99 by 57 to 74 ms, but takes 11 to 17% more CPU time under load. On a busy host that cost outweighs the slack: in that run only 100 ms
+had no late window. My guess was that the slack would win once later chains committed only once. Workers are what users pay for, so the default stays.
+
+The commit "Try a flush interval of 50 ms" has that design, and the next one removes it. `--latency-limit 150ms` also gives 50 ms, with the shorter timeout.
+The C++ program held its limit under heavy noise only with both a short interval and fast balancing, and that pair is not measured for Ebb.
 
 ## What did not help
 

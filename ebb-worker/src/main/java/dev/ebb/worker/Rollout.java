@@ -1,8 +1,8 @@
 package dev.ebb.worker;
 
-import dev.ebb.cluster.io.AlignedTimer;
 import dev.ebb.cluster.Outcome;
 import dev.ebb.cluster.control.ControlPlane;
+import dev.ebb.cluster.io.AlignedTimer;
 import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.metadata.Candidate;

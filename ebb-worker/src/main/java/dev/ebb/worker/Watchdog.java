@@ -1,9 +1,9 @@
 package dev.ebb.worker;
 
-import dev.ebb.cluster.io.AlignedTimer;
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.control.ControlPlane;
 import dev.ebb.cluster.control.WatchdogSession;
+import dev.ebb.cluster.io.AlignedTimer;
 import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.metadata.Candidate;

@@ -1,7 +1,5 @@
 package dev.ebb.cli.node;
 
-import dev.ebb.log.AppendMessage;
-import dev.ebb.cluster.system.Strand;
 import dev.ebb.cli.node.NodeOptions.Role;
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.Outcome;
@@ -18,9 +16,11 @@ import dev.ebb.cluster.metadata.NodeDescriptor;
 import dev.ebb.cluster.system.LocalDisk;
 import dev.ebb.cluster.system.NettyEventLoop;
 import dev.ebb.cluster.system.PendingWrites;
+import dev.ebb.cluster.system.Strand;
 import dev.ebb.coordinator.Coordinator;
 import dev.ebb.gateway.kafka.KafkaGateway;
 import dev.ebb.gateway.rpc.RelayedPartitions;
+import dev.ebb.log.AppendMessage;
 import dev.ebb.log.replica.LogReplica;
 import dev.ebb.worker.Worker;
 import dev.ebb.worker.serving.RoutingTopicService;

@@ -3,8 +3,8 @@ package dev.ebb.cluster.io;
 import java.time.Duration;
 
 /**
- * Runs an action at the multiples of a period on its loop's clock. A node's permanent timers are
- * of this kind, so that they share a wake-up, and its messages to the leader share a packet.
+ * Runs an action at the multiples of a period on its loop's clock. A node's permanent timers are of
+ * this kind, so that they share a wake-up, and its messages to the leader share a packet.
  */
 public final class AlignedTimer implements Cancellable {
   private final EventLoop loop;

@@ -63,8 +63,8 @@ public final class NettyNetwork implements Network, AutoCloseable {
   private final Address address;
 
   /**
-   * Starts to listen. Every loop that is passed to this network must be a {@link NettyEventLoop}
-   * or a {@link Strand}.
+   * Starts to listen. Every loop that is passed to this network must be a {@link NettyEventLoop} or
+   * a {@link Strand}.
    *
    * @param acceptLoop reads the greetings, so it should not run user code
    * @param bindAddress port 0 chooses a free port

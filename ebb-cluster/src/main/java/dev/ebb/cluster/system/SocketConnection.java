@@ -1,6 +1,5 @@
 package dev.ebb.cluster.system;
 
-import io.netty.channel.IoEventLoop;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.DecodingException;
@@ -10,6 +9,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.IoEventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,6 +1,5 @@
 package dev.ebb.cluster.system;
 
-import java.util.function.Function;
 import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.ClusterClock;
 import dev.ebb.cluster.io.Protocol;
@@ -12,6 +11,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 

@@ -1,8 +1,8 @@
 package dev.ebb.gateway.kafka;
 
-import dev.ebb.cluster.io.AlignedTimer;
 import dev.ebb.cluster.Address;
 import dev.ebb.cluster.NodeId;
+import dev.ebb.cluster.io.AlignedTimer;
 import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.security.NodeCredentials;
 import dev.ebb.cluster.security.UnauthenticatedChannels;

@@ -1,9 +1,9 @@
 package dev.ebb.state.engine;
 
-import dev.ebb.cluster.io.AlignedTimer;
 import dev.ebb.cluster.Address;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.background.BackgroundScheduler;
+import dev.ebb.cluster.io.AlignedTimer;
 import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.Disk;
 import dev.ebb.cluster.io.EventLoop;

@@ -1,11 +1,11 @@
 package dev.ebb.worker.handoff;
 
-import dev.ebb.cluster.io.AlignedTimer;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.control.ControlPlane;
 import dev.ebb.cluster.control.Route;
+import dev.ebb.cluster.io.AlignedTimer;
 import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.Network;

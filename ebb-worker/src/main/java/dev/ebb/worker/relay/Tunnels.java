@@ -1,6 +1,5 @@
 package dev.ebb.worker.relay;
 
-import dev.ebb.cluster.io.AlignedTimer;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Decoder;
@@ -8,6 +7,7 @@ import dev.ebb.api.codec.DecodingException;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.control.ControlPlane;
 import dev.ebb.cluster.control.TickSchedule;
+import dev.ebb.cluster.io.AlignedTimer;
 import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.Connection;
 import dev.ebb.cluster.io.EventLoop;
