@@ -1,5 +1,6 @@
 package dev.ebb.cluster.system;
 
+import java.util.concurrent.atomic.AtomicLong;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.DecodingException;
@@ -33,8 +34,8 @@ final class SocketConnection<M> extends AbstractConnection<M> {
   /** Until the peer is authenticated, this takes its frames, and messages wait in memory. */
   private @Nullable Predicate<byte[]> pendingHandshake;
 
-  @SuppressWarnings("NonAtomicVolatileUpdate") // Only the loop writes it, and a strand reads it.
-  private volatile long queuedBytes;
+  /** A {@link Strand} reads it on any thread. */
+  private final AtomicLong queuedBytes = new AtomicLong();
 
   SocketConnection(Endpoint<M> endpoint, TrafficCounter traffic, FrameBudget frameBudget) {
     super(endpoint);
@@ -85,13 +86,13 @@ final class SocketConnection<M> extends AbstractConnection<M> {
     }
     ByteBuf frame = encodeFrame(message);
     unflushedFrames.add(frame);
-    queuedBytes += frame.readableBytes();
+    queuedBytes.addAndGet(frame.readableBytes());
     traffic.recordMessage(frame.readableBytes());
   }
 
   @Override
   public long getQueuedBytes() {
-    return queuedBytes;
+    return queuedBytes.get();
   }
 
   @Override
@@ -121,7 +122,7 @@ final class SocketConnection<M> extends AbstractConnection<M> {
     }
     for (ByteBuf frame : unflushedFrames) {
       int byteCount = frame.readableBytes();
-      target.write(frame).addListener(_ -> queuedBytes -= byteCount);
+      target.write(frame).addListener(_ -> queuedBytes.addAndGet(-byteCount));
     }
     unflushedFrames.clear();
     if (!isOpen()) {
@@ -156,7 +157,7 @@ final class SocketConnection<M> extends AbstractConnection<M> {
 
   private void releaseUnflushedFrames() {
     for (ByteBuf frame : unflushedFrames) {
-      queuedBytes -= frame.readableBytes();
+      queuedBytes.addAndGet(-frame.readableBytes());
       frame.release();
     }
     unflushedFrames.clear();
