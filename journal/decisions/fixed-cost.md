@@ -69,7 +69,7 @@ the builds before and after these changes took turns, three times. Both precede 
 | After, 70 ms | 2; 0; 0 | 274; 159; 161 | 65; 50; 50 | 11.2; 9.8; 9.8 | 512 to 531 |
 | After, 50 ms | 2; 0; 0 | 218; 123; 146 | 71; 51; 57 | 13.1; 10.4; 11.7 | 668 to 683 |
 
-The host itself was busy in the first two runs before the changes and the first after them, so only the third runs compare the builds. At 100 ms they differ by 4 to 8%.
+The host itself was busy in the first two runs before the changes and the first after them, so only the third runs compare the builds. At 100 ms the later build takes 0 to 8% less.
 
 In the quiet runs, 50 ms lowers the p99 by 57 to 74 ms, but takes 11 to 17% more CPU time under load. On a busy host that cost outweighs the slack: in that run only 100 ms
 had no late window. My guess was that the slack would win once later chains committed only once. Workers are what users pay for, so the default stays.
@@ -90,7 +90,7 @@ The C++ program held its limit under heavy noise only with both a short interval
 ## What is left
 
 - **Producers** cause over half of a source worker's packets: a request, its TCP acknowledgement and a response each. Linux delays an acknowledgement by only 40 ms, so the next response cannot carry it.
-- **Shards.** On three workers at 5,000 positions/s, 640 shards took 48% of a core and 64 took 20%. At one position/s they took 12.6% and 6.7%.
+- **Shards.** On three workers at 50 ms and 5,000 positions/s, 640 shards took 48% of a core, and 64 took 31% and then 20%. At one position/s they took 13 to 15% and 6.7%.
   Blocks then hold one record each, and three workers hosted all chains. Ticks of idle tasks were 2.5% of a core, and consumers' passes over idle partitions up to 5%.
 - **Coordinators** add about 2% of a core, and the leader 4%. Raft's batching was not changed.
 - **The log's 360 ns per event** is this fixed cost, and no cost per byte: the replica took 3.2% at 5,000 positions/s and also at 200,000.
