@@ -1,5 +1,6 @@
 package dev.ebb.backup;
 
+import dev.ebb.worker.input.Inbox;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.metadata.Layout;
@@ -41,7 +42,7 @@ final class OfflineTask {
   private final CallGuard guard = new CallGuard(Runnable::run);
   private final TaskState state;
   private final long timeMs;
-  private final Queue<Block> blocks;
+  private final Inbox inbox;
   private final Map<TaskId, RecordBuffer> handoffs = new TreeMap<>();
   private final Map<String, OutputPartition> partitions = new TreeMap<>();
   private List<CombineBuffer> combineBuffers;
@@ -70,7 +71,7 @@ final class OfflineTask {
         List.of(
             new Input.IngressStalled(
                 IngressStall.of(IngressStall.Kind.DISCONNECTION, snapshot.blockTimeMs(), timeMs)));
-    blocks = new ArrayDeque<>(snapshot.blocks());
+    inbox = new Inbox(snapshot, state);
     combineBuffers = snapshot.combineBuffers();
     nextBlockNumber = snapshot.nextBlockNumber();
     mayHaveUnfinishedWork =
@@ -116,7 +117,7 @@ final class OfflineTask {
 
   /** Returns whether records may be queued, held by a combining stage, or due from timers. */
   boolean hasPendingRecords() {
-    return !blocks.isEmpty()
+    return inbox.peekUnprocessed() != null
         || mayHaveUnfinishedWork
         || combineBuffers.stream().anyMatch(buffer -> !buffer.records().isEmpty());
   }
@@ -136,8 +137,10 @@ final class OfflineTask {
     executor.setCallGuard(guard);
     executor.retainPostponedTimers();
     executor.setSenderVersions(versions::findSender);
-    while (!blocks.isEmpty()) {
-      runBlock(executor, blocks.remove());
+    for (Block block = inbox.peekUnprocessed(); block != null; block = inbox.peekUnprocessed()) {
+      inbox.loadBlocks(/* maxBytes= */ 0);
+      runBlock(executor, block);
+      inbox.removeProcessed();
     }
     processInputs(executor, pendingStall);
     pendingStall = List.of();

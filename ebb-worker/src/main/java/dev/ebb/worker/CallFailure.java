@@ -26,7 +26,8 @@ record CallFailure(
     String reason,
     StackTraceElement[] stack,
     Action action,
-    List<FailedRecord> recordsToSkip) {
+    List<FailedRecord> recordsToSkip,
+    boolean isReplayed) {
   private static final int MAX_FRAME_COUNT = 20;
   private static final int MAX_REASON_LENGTH = 500;
   private static final int MAX_ERROR_LENGTH = 10_000;
@@ -53,7 +54,8 @@ record CallFailure(
         guard.qualifyReason(reason),
         failure.getStackTrace(),
         action,
-        guard.listRecordsToSkip());
+        guard.listRecordsToSkip(),
+        guard.isRepeatingBlock());
   }
 
   /** Returns whether the JVM or the engine is at fault for {@code error}. */
@@ -66,7 +68,7 @@ record CallFailure(
     if (call == null) {
       return new Command.RecordCrash(task, worker, describeError(worker));
     }
-    var record = new FailedRecord(call.position(), call.toString(), reason);
+    var record = new FailedRecord(call.position(), call.toString(), reason, isReplayed);
     return new Command.RecordFailedCall(
         task, worker, describeError(worker), record, action, recordsToSkip);
   }

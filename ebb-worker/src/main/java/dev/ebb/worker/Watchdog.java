@@ -144,7 +144,8 @@ final class Watchdog implements AutoCloseable {
                     : describeTimeout(timeout)),
             stack,
             Command.RecordFailedCall.Action.STOP,
-            guard.listRecordsToSkip());
+            guard.listRecordsToSkip(),
+            guard.isRepeatingBlock());
     new Exit(turn.task() + " failed " + failure.describeError(worker))
         .submitReport(failure.createCommand(worker));
   }

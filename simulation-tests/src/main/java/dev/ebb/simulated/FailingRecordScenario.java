@@ -1,5 +1,6 @@
 package dev.ebb.simulated;
 
+import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.metadata.Ownership;
 import dev.ebb.cluster.metadata.RecoveryOverride;
 import dev.ebb.coordinator.OperatorRequest;
@@ -15,6 +16,8 @@ import java.util.List;
 /** Records that block or crash their workers among other faults, and an operator who skips them. */
 final class FailingRecordScenario {
 
+  private static final Duration OPERATOR_INTERVAL = Duration.ofSeconds(2);
+
   private final Scenario scenario;
   private final SimulatedCluster cluster;
 
@@ -25,6 +28,11 @@ final class FailingRecordScenario {
   }
 
   void runAndVerify() {
+    runAndVerify(OPERATOR_INTERVAL);
+  }
+
+  /** With a long {@code operatorInterval}, the faults meet stopped tasks that have spilled. */
+  void runAndVerify(Duration operatorInterval) {
     for (SimulatedNode node : cluster.listNodes(SimulatedNode::isWorker)) {
       for (String cause : List.of("record timeout", "OutOfMemoryError")) {
         node.getMachine()
@@ -32,7 +40,7 @@ final class FailingRecordScenario {
                 cause, () -> scenario.getFaults().crashNode(node, Duration.ofSeconds(1)));
       }
     }
-    cluster.getLoop().schedulePeriodically(Duration.ofSeconds(2), this::resumeStoppedTasks);
+    Cancellable operator = cluster.getLoop().schedulePeriodically(operatorInterval, this::resumeStoppedTasks);
     for (Schedules.Kind kind :
         List.of(
             Schedules.Kind.RANDOM_FAULTS,
@@ -40,6 +48,10 @@ final class FailingRecordScenario {
             Schedules.Kind.POWER_LOSS,
             Schedules.Kind.FAULTS_DURING_RECOVERY)) {
       scenario.runSchedule(kind);
+    }
+    if (!operatorInterval.equals(OPERATOR_INTERVAL)) {
+      operator.cancel();
+      cluster.getLoop().schedulePeriodically(OPERATOR_INTERVAL, this::resumeStoppedTasks);
     }
     scenario.verifyCompletion();
   }

@@ -1,5 +1,7 @@
 package dev.ebb.simulated;
 
+import java.util.function.BooleanSupplier;
+import dev.ebb.api.KeyType;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -103,6 +105,37 @@ class BackupTest {
     }
   }
 
+  /** Stops a task before {@code workload}, at one event, while {@code isBroken} is true. */
+  private record StoppingWorkload(Workload workload, BooleanSupplier isBroken) implements Workload {
+    @Override
+    public void defineStages(Stream<Event> events) {
+      workload.defineStages(
+          events
+              .keyBy(Event::key, KeyType.INT)
+              .<Event>process("route", (event, context) -> context.emit(event), Event.CODEC)
+              .keyBy(event -> (long) event.key(), KeyType.LONG)
+              .process(
+                  "check",
+                  (event, context) -> {
+                    if (isBroken.getAsBoolean() && event.key() == 3 && event.sequence() == 10) {
+                      throw new UnsatisfiedLinkError();
+                    }
+                    context.emit(event);
+                  },
+                  Event.CODEC));
+    }
+
+    @Override
+    public void verifyOutput(String topic, Message message) {
+      workload.verifyOutput(topic, message);
+    }
+
+    @Override
+    public boolean isComplete(int[] sentCounts) {
+      return workload.isComplete(sentCounts);
+    }
+  }
+
   static IntStream listSeeds() {
     return IntStream.range(0, Fuzzer.scaleCount(3 * WORKLOADS.size()));
   }
@@ -141,6 +174,20 @@ class BackupTest {
         seed,
         List.of(shardCount, random.nextInt(1, shardCount), shardCount + random.nextInt(1, 7))
             .get(seed / WORKLOADS.size() % 3));
+  }
+
+  @ParameterizedTest(name = "{0} more shards")
+  @ValueSource(ints = {0, 2})
+  void restoresTheSpillOfAStoppedTask(int addedShardCount) throws Exception {
+    var isBroken = new AtomicBoolean(true);
+    startSource(0, () -> new StoppingWorkload(new HashChainWorkload(), isBroken::get));
+    source.waitForStatus(
+        "a task has spilled 100 records",
+        status -> status.waits().stream().anyMatch(wait -> wait.matches("(?s).* \\d{3} spilled.*")));
+    writeBackup(Duration.ZERO);
+    isBroken.set(false);
+
+    verifyRestore(0, source.getConfig().shardCount() + addedShardCount);
   }
 
   @Test
@@ -243,8 +290,12 @@ class BackupTest {
   }
 
   private void startSource(int seed) {
+    startSource(seed, WORKLOADS.get(seed % WORKLOADS.size()));
+  }
+
+  private void startSource(int seed, Supplier<Workload> factory) {
     var simulation = new Simulation(seed);
-    workloadFactory = WORKLOADS.get(seed % WORKLOADS.size());
+    workloadFactory = factory;
     var workload = new EchoWorkload(workloadFactory.get());
     ClusterConfig config = ClusterConfig.draw(simulation.getRandom());
     // Without chaining, its unkeyed stage is a chain, and order holds only within a partition.

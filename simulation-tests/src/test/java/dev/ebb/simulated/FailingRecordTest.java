@@ -1,5 +1,9 @@
 package dev.ebb.simulated;
 
+import dev.ebb.simulation.Fuzzer;
+import org.junit.jupiter.params.provider.MethodSource;
+import java.util.stream.IntStream;
+import java.time.Duration;
 import dev.ebb.simulated.cluster.ClusterConfig;
 import dev.ebb.simulation.Simulation;
 import org.junit.jupiter.api.Test;
@@ -13,6 +17,18 @@ class FailingRecordTest {
     var simulation = new Simulation(seed);
     new FailingRecordScenario(simulation, ClusterConfig.draw(simulation.getRandom()))
         .runAndVerify();
+  }
+
+  static IntStream listSeeds() {
+    return IntStream.range(0, Fuzzer.scaleCount(4));
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("listSeeds")
+  void keepsAllResultsExactWhileStoppedTasksSpill(int seed) {
+    var simulation = new Simulation(seed);
+    new FailingRecordScenario(simulation, ClusterConfig.draw(simulation.getRandom()))
+        .runAndVerify(Duration.ofSeconds(45));
   }
 
   /** Several slow calls follow a state read that stalls, and together exceed the record timeout. */

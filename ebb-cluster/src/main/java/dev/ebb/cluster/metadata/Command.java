@@ -1,5 +1,7 @@
 package dev.ebb.cluster.metadata;
 
+import dev.ebb.api.compat.Revision;
+import dev.ebb.api.compat.Since;
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.TaskId;
@@ -92,6 +94,7 @@ public sealed interface Command {
    * idle task commits the same checkpoint again, to let the log be truncated.
    *
    * @param version the earliest version of the pipeline that a replay from there can need
+   * @param keepsFaults whether the record that stopped the task is still ahead of the checkpoint
    */
   record CommitCheckpoint(
       TaskId task,
@@ -100,10 +103,16 @@ public sealed interface Command {
       @Nullable String parent,
       @Nullable String checkpoint,
       long startIndex,
-      int version)
+      int version,
+      @Since(Revision.V4) boolean keepsFaults)
       implements Command {
+    /** Creates the commit of a task that has no record to skip, and is not stopped. */
+    public CommitCheckpoint(TaskId task, int expectedEpoch, Incarnation owner, @Nullable String parent, @Nullable String checkpoint, long startIndex, int version) {
+      this(task, expectedEpoch, owner, parent, checkpoint, startIndex, version, false);
+    }
+
     public CommitCheckpoint withCheckpoint(String name) {
-      return new CommitCheckpoint(task, expectedEpoch, owner, parent, name, startIndex, version);
+      return new CommitCheckpoint(task, expectedEpoch, owner, parent, name, startIndex, version, keepsFaults);
     }
   }
 

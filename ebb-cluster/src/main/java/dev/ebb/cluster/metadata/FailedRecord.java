@@ -1,5 +1,7 @@
 package dev.ebb.cluster.metadata;
 
+import dev.ebb.api.compat.Revision;
+import dev.ebb.api.compat.Since;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,5 +11,6 @@ import org.jspecify.annotations.Nullable;
  *     same when a producer or a sender retries that input
  * @param call the stage and the key; null only in what an earlier release stored
  * @param reason the text for its dead letter
+ * @param isReplayed whether an earlier owner had completed the block
  */
-public record FailedRecord(long position, @Nullable String call, String reason) {}
+public record FailedRecord(long position, @Nullable String call, String reason, @Since(Revision.V4) boolean isReplayed) {}

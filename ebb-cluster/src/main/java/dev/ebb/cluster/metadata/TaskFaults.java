@@ -34,6 +34,20 @@ public record TaskFaults(
     return crashCount >= MAX_CRASH_COUNT;
   }
 
+  /** Returns whether it is safe to repeat the blocks that earlier owners have completed. */
+  public boolean allowsReplay() {
+    return !isCrashLimitReached()
+        || (failedRecord != null && !failedRecord.isReplayed() && waiver == RecoveryOverride.NONE);
+  }
+
+  /** Returns the status of a task that has reached the crash limit. */
+  public String describeStop() {
+    return "stopped until "
+        + (failedRecord == null ? "" : "'ebb skip', ")
+        + "'ebb resume' or a deploy: "
+        + lastError;
+  }
+
   public TaskFaults addCrash(String error, @Nullable FailedRecord cause) {
     return new TaskFaults(crashCount + 1, error, waiver, cause, recordsToSkip);
   }
@@ -75,6 +89,10 @@ public record TaskFaults(
   /** Drops the operator's decisions, which apply to one recovery. */
   public TaskFaults clearDecisions() {
     return new TaskFaults(crashCount, lastError, RecoveryOverride.NONE, failedRecord, List.of());
+  }
+
+  public TaskFaults clearWaiver() {
+    return new TaskFaults(crashCount, lastError, RecoveryOverride.NONE, failedRecord, recordsToSkip);
   }
 
   public TaskFaults addOverride(RecoveryOverride granted) {

@@ -62,6 +62,11 @@ public final class CallGuard {
     hasSkips |= !records.isEmpty();
   }
 
+  /** Restarts the count of blocks within which a request must be matched. */
+  public void extendSearch() {
+    searchedBlockCount = 0;
+  }
+
   /** Returns the requests that no finished block has met. */
   public List<FailedRecord> listRecordsToSkip() {
     return Stream.concat(recordsSkippedInBlock.stream(), recordsToSkip.stream()).toList();

@@ -239,7 +239,7 @@ public final class ChainExecutor {
     }
   }
 
-  /** Lets the block that has just begun send queued outputs. It must get no inputs. */
+  /** Lets the block that has just begun send queued outputs, before any of its own. */
   public void releaseQueuedOutputs() {
     chain.output.getQueues().forEach(OutputQueue::requestRelease);
   }

@@ -13,14 +13,14 @@ import java.util.List;
 /**
  * The form of a block in the log: its slices, its producer batches, and the order of all inputs.
  */
-final class BlockCodec implements Codec<Block> {
+public final class BlockCodec implements Codec<Block> {
   private static final int NEXT_SLICE = 0;
   private static final int NEXT_BATCH = 1;
   private static final int DERIVED = 2;
 
   private final Codec<Input.Derived> derivedCodec;
 
-  BlockCodec(Revision revision) {
+  public BlockCodec(Revision revision) {
     derivedCodec = new RevisionCodec<>(Input.Derived.class, revision);
   }
 

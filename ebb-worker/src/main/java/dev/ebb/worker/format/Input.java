@@ -95,4 +95,7 @@ public sealed interface Input {
 
   /** Precedes the admitted inputs of each block after a stall. */
   record IngressStalled(IngressStall stall) implements Derived {}
+
+  /** Lets a block send queued outputs although it has inputs, since no empty one follows soon. */
+  record OutputRelease() implements Derived {}
 }

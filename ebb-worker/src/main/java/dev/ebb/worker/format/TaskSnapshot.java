@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * All of a task between two blocks, except the content of its store. A checkpoint stores it and a
  * standby receives it. The positions count the unprocessed {@code blocks} as admitted.
+ *
+ * @param spill further unprocessed blocks, whose numbers lie between those of {@code blocks}
  */
 public record TaskSnapshot(
     long nextBlockNumber,
@@ -25,7 +27,8 @@ public record TaskSnapshot(
     List<OutputPosition> outputs,
     List<String> tableNames,
     Map<String, SchemaHistory> stateSchemas,
-    List<CombineBuffer> combineBuffers) {
+    List<CombineBuffer> combineBuffers,
+    @Since(Revision.V4) @Nullable SpillRange spill) {
   /** A task that has had no input. */
   public static final TaskSnapshot EMPTY =
       new TaskSnapshot(
@@ -41,8 +44,28 @@ public record TaskSnapshot(
           Map.of(),
           List.of());
 
+  /** Creates the snapshot of a task that has spilled no block. */
+  public TaskSnapshot(
+      long nextBlockNumber,
+      long blockTimeMs,
+      List<Block> blocks,
+      long nextIngressOffset,
+      ProducerSnapshot producers,
+      List<SourcePosition> sources,
+      List<ChannelSnapshot> channels,
+      List<OutputPosition> outputs,
+      List<String> tableNames,
+      Map<String, SchemaHistory> stateSchemas,
+      List<CombineBuffer> combineBuffers) {
+    this(nextBlockNumber, blockTimeMs, blocks, nextIngressOffset, producers, sources, channels, outputs, tableNames, stateSchemas, combineBuffers, null);
+  }
+
+  public SpillRange getSpill() {
+    return spill == null ? SpillRange.EMPTY : spill;
+  }
+
   public long getFirstUnprocessedBlockNumber() {
-    return nextBlockNumber - blocks.size();
+    return nextBlockNumber - blocks.size() - getSpill().blockCount();
   }
 
   public TaskSnapshot withStateSchemas(Map<String, SchemaHistory> newSchemas) {
@@ -57,7 +80,8 @@ public record TaskSnapshot(
         outputs,
         tableNames,
         newSchemas,
-        combineBuffers);
+        combineBuffers,
+        spill);
   }
 
   public TaskSnapshot withOutputs(List<OutputPosition> newOutputs, List<String> newTableNames) {
@@ -72,7 +96,8 @@ public record TaskSnapshot(
         newOutputs,
         newTableNames,
         stateSchemas,
-        combineBuffers);
+        combineBuffers,
+        spill);
   }
 
   public TaskSnapshot withChannels(List<ChannelSnapshot> newChannels) {
@@ -87,7 +112,8 @@ public record TaskSnapshot(
         outputs,
         tableNames,
         stateSchemas,
-        combineBuffers);
+        combineBuffers,
+        spill);
   }
 
   /** Returns a task that has had no input, and can read this one's store. */

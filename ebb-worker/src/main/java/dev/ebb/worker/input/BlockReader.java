@@ -71,6 +71,8 @@ public final class BlockReader {
         executor.offerWatermarks(links);
       } else if (input instanceof Input.OutputShare(int maxBytes)) {
         executor.limitOutputs(maxBytes);
+      } else if (input instanceof Input.OutputRelease) {
+        executor.releaseQueuedOutputs();
       } else if (!(input instanceof Input.Derived)) {
         return;
       }

@@ -1,5 +1,8 @@
 package dev.ebb.worker.input;
 
+import java.util.stream.Stream;
+import dev.ebb.runtime.keyed.TaskState;
+import dev.ebb.worker.format.SpillRange;
 import dev.ebb.runtime.operator.ChainExecutor;
 import dev.ebb.worker.format.Block;
 import dev.ebb.worker.format.Input;
@@ -14,14 +17,25 @@ import org.jspecify.annotations.Nullable;
  * A task's admitted inputs. They gather in an open block, which may be processed up to its last
  * {@link Input.BatchEnd}. A sealed block is finished and logged, in either order, and then its
  * outputs are released.
+ *
+ * <p>The unprocessed blocks form one queue, whose middle may be {@link SpilledBlocks}. Its first
+ * block is always on the heap.
  */
 public final class Inbox {
   /** Checkpoints and migrations wait for the end of a block, so a block must be short. */
   private static final int MAX_BLOCK_BYTES = 256 << 10;
 
+  /** A block begins only if its successor is on the heap, so that the queue never seems empty. */
+  private static final int MIN_LEADING_BLOCKS = 2;
+
   private final BatchSizer batchSizer = new BatchSizer();
   private final TaskClock clock = new TaskClock();
-  private final ArrayDeque<Block> unprocessedBlocks = new ArrayDeque<>();
+  private final ArrayDeque<Block> leadingBlocks = new ArrayDeque<>();
+  private final SpilledBlocks spilledBlocks;
+
+  /** The blocks after the spilled ones. It is empty if those are. */
+  private final ArrayDeque<Block> trailingBlocks = new ArrayDeque<>();
+
   private final List<Block> unloggedBlocks = new ArrayList<>();
   private LongFunction<List<Input>> firstInputs = _ -> List.of();
   private @Nullable Block openBlock;
@@ -35,10 +49,11 @@ public final class Inbox {
   private long sizeBytes;
   private long recordCount;
 
-  public Inbox(TaskSnapshot snapshot) {
+  public Inbox(TaskSnapshot snapshot, TaskState state) {
+    spilledBlocks = new SpilledBlocks(state, snapshot.getSpill());
     snapshot.blocks().forEach(this::addLogged);
     nextBlockNumber = snapshot.nextBlockNumber();
-    releasedEndNumber = nextBlockNumber - unprocessedBlocks.size();
+    releasedEndNumber = snapshot.getFirstUnprocessedBlockNumber();
     blockTimeMs = snapshot.blockTimeMs();
   }
 
@@ -73,9 +88,8 @@ public final class Inbox {
 
   /** Appends a block that was read from a log or a snapshot. */
   public void addLogged(Block block) {
-    unprocessedBlocks.add(block);
-    sizeBytes += block.getSizeBytes();
-    recordCount += block.countRecords();
+    enqueueBlock(block);
+    updateTotals(block, 1);
     nextBlockNumber = block.number() + 1;
     blockTimeMs = block.timeMs();
   }
@@ -95,7 +109,7 @@ public final class Inbox {
   public Block openAtBlockTime(List<Input> inputs) {
     var block = new Block(nextBlockNumber++, blockTimeMs, new ArrayList<>());
     openBlock = block;
-    unprocessedBlocks.add(block);
+    enqueueBlock(block);
     for (Input input : inputs) {
       append(block, input);
     }
@@ -170,11 +184,11 @@ public final class Inbox {
 
   /** Returns the next block to process, sealed or not, or null if there is none. */
   public @Nullable Block peekUnprocessed() {
-    return unprocessedBlocks.peekFirst();
+    return leadingBlocks.peekFirst();
   }
 
   public boolean hasSealedBlock() {
-    return unprocessedBlocks.size() > countOpenBlocks();
+    return !spilledBlocks.isEmpty() || leadingBlocks.size() > countOpenBlocks();
   }
 
   /** Returns how many inputs of the open block form whole batches. */
@@ -183,9 +197,49 @@ public final class Inbox {
   }
 
   public void removeProcessed() {
-    Block block = unprocessedBlocks.removeFirst();
-    sizeBytes -= block.getSizeBytes();
-    recordCount -= block.countRecords();
+    updateTotals(leadingBlocks.removeFirst(), -1);
+  }
+
+  public SpillRange getSpillRange() {
+    return spilledBlocks.getRange();
+  }
+
+  /** Returns whether the first block must wait for {@link #loadBlocks} to load its successor. */
+  public boolean needsSpilledBlock() {
+    return !spilledBlocks.isEmpty() && leadingBlocks.size() < MIN_LEADING_BLOCKS;
+  }
+
+  /** Moves the logged blocks to the store, except those that precede the spilled ones. */
+  public void spillBlocks() {
+    while (spilledBlocks.isEmpty() && leadingBlocks.size() > MIN_LEADING_BLOCKS) {
+      trailingBlocks.addFirst(leadingBlocks.removeLast());
+    }
+    while (!trailingBlocks.isEmpty()
+        && !isUnlogged(trailingBlocks.getFirst())
+        && spilledBlocks.tryAddLast(trailingBlocks.getFirst())) {
+      updateTotals(trailingBlocks.removeFirst(), -1);
+    }
+    joinBlocksIfNoneSpilled();
+  }
+
+  /** Returns the size of the blocks that a later {@link #spillBlocks} will move. */
+  public long countBytesToSpill() {
+    return spilledBlocks.isEmpty()
+        ? sizeBytes - leadingBlocks.stream().limit(MIN_LEADING_BLOCKS).mapToLong(Block::getSizeBytes).sum()
+        : trailingBlocks.stream().mapToLong(Block::getSizeBytes).sum();
+  }
+
+  /**
+   * Moves spilled blocks back, while those on the heap have less than {@code maxBytes}.
+   *
+   * @throws dev.ebb.state.StateUnavailableException if the next one must be fetched first
+   */
+  public void loadBlocks(long maxBytes) {
+    while (needsSpilledBlock() || (!spilledBlocks.isEmpty() && sizeBytes < maxBytes)) {
+      leadingBlocks.add(spilledBlocks.removeFirst());
+      updateTotals(leadingBlocks.getLast(), 1);
+    }
+    joinBlocksIfNoneSpilled();
   }
 
   public void markReleased(long endNumber) {
@@ -219,14 +273,20 @@ public final class Inbox {
     return sizeBytes;
   }
 
+  /** Returns the unprocessed blocks that are not spilled. */
   public List<Block> listUnprocessedBlocks() {
-    return List.copyOf(unprocessedBlocks);
+    return Stream.concat(leadingBlocks.stream(), trailingBlocks.stream()).toList();
+  }
+
+  /** Returns the unprocessed blocks up to the first spilled one. */
+  public List<Block> listLeadingBlocks() {
+    return List.copyOf(leadingBlocks);
   }
 
   /** Returns the records of the sealed blocks that are not finished. */
   public long countBacklogRecords() {
-    return unprocessedBlocks.stream()
-        .limit(unprocessedBlocks.size() - countOpenBlocks())
+    return leadingBlocks.stream()
+        .filter(block -> block.number() < nextBlockNumber - countOpenBlocks())
         .mapToLong(Block::countRecords)
         .sum();
   }
@@ -238,7 +298,26 @@ public final class Inbox {
   }
 
   private boolean isProcessed(Block block) {
-    return unprocessedBlocks.isEmpty() || block.number() < unprocessedBlocks.getFirst().number();
+    return leadingBlocks.isEmpty() || block.number() < leadingBlocks.getFirst().number();
+  }
+
+  private void enqueueBlock(Block block) {
+    boolean followsSpill =
+        !spilledBlocks.isEmpty() && block.number() > getSpillRange().firstNumber();
+    (followsSpill ? trailingBlocks : leadingBlocks).add(block);
+  }
+
+  private void joinBlocksIfNoneSpilled() {
+    if (spilledBlocks.isEmpty()) {
+      leadingBlocks.addAll(trailingBlocks);
+      trailingBlocks.clear();
+    }
+  }
+
+  /** {@code sign} is 1 for a block that enters the heap, and -1 for one that leaves it. */
+  private void updateTotals(Block block, long sign) {
+    sizeBytes += sign * block.getSizeBytes();
+    recordCount += sign * block.countRecords();
   }
 
   private int countOpenBlocks() {

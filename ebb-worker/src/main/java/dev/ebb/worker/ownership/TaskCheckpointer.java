@@ -31,7 +31,7 @@ final class TaskCheckpointer {
   private final WorkerServices worker;
   private long capturedExecutionNanos;
   private long committedBlockNumber = -1;
-  private int committedUnprocessedCount;
+  private long committedFirstUnprocessedNumber;
   private long committedLogIndex = -1;
   private int collectedEpoch;
   private int capturedVersion;
@@ -101,7 +101,8 @@ final class TaskCheckpointer {
             parent,
             parent,
             logIndex,
-            capturedVersion),
+            capturedVersion,
+            task.hasPendingFault()),
         hasAdvanced(snapshot)
             || commitListener != null
             || task.getStore().hasChanges()
@@ -133,7 +134,7 @@ final class TaskCheckpointer {
   void recordManifest(String name, Manifest manifest, int epoch) {
     committedBlockNumber = manifest.snapshot().nextBlockNumber();
     task.markCheckpointed(committedBlockNumber);
-    committedUnprocessedCount = manifest.snapshot().blocks().size();
+    committedFirstUnprocessedNumber = manifest.snapshot().getFirstUnprocessedBlockNumber();
     task.getChangelogRecorder().onCheckpointCommitted(manifest.snapshot());
     collectGarbage(name, manifest, epoch);
     if (task.isAwaitingCheckpoint()) {
@@ -151,7 +152,7 @@ final class TaskCheckpointer {
    */
   private boolean hasAdvanced(TaskSnapshot snapshot) {
     return snapshot.nextBlockNumber() != committedBlockNumber
-        || snapshot.blocks().size() != committedUnprocessedCount;
+        || snapshot.getFirstUnprocessedBlockNumber() != committedFirstUnprocessedNumber;
   }
 
   /** Deletes the task's own objects. {@link BundleCollector} deletes the shared ones. */

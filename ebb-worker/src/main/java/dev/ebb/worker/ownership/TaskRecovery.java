@@ -138,6 +138,11 @@ final class TaskRecovery implements AutoCloseable {
     return !hasStartedLoading && faults.isCrashLimitReached();
   }
 
+  /** Returns whether the task serves. The recovery of a halted task lasts until it continues. */
+  boolean isServing() {
+    return loadedTask != null && loadedTask.isServing();
+  }
+
   /** Returns whether the task waits, and has no entry in this worker's log. */
   boolean isWaitingUnlogged() {
     if (loadedTask != null && !loadedTask.getReplay().isOnlyRepeating()) {
@@ -150,10 +155,7 @@ final class TaskRecovery implements AutoCloseable {
 
   String describeProgress() {
     if (isStoppedByCrashes()) {
-      return "stopped until "
-          + (faults.failedRecord() == null ? "" : "'ebb skip', ")
-          + "'ebb resume' or a deploy: "
-          + faults.lastError();
+      return faults.describeStop();
     }
     if (manifestFailure != null) {
       return manifestFailure;
@@ -178,7 +180,7 @@ final class TaskRecovery implements AutoCloseable {
 
   private void poll() {
     boolean isWaitingForLog = reader != null && !reader.describeWait().isEmpty();
-    if (loadedTask != null && loadedTask.isServing()) {
+    if (loadedTask != null && loadedTask.isServing() && !loadedTask.isHalted()) {
       if (findTransientState() == null) {
         LOG.info(
             "{} recovered in {} ms, with {} ms for its {}, {} ms for its log and {} ms of"
@@ -193,7 +195,7 @@ final class TaskRecovery implements AutoCloseable {
       listener.onRecovered(route.task());
     } else if (++pollCount % POLLS_PER_OWNERSHIP_READ == 0
         && !isReadingOwnership
-        && (isStoppedByCrashes()
+        && (faults.isCrashLimitReached()
             || isWaitingForLog
             || (loadedTask != null && loadedTask.isStopped()))) {
       readOwnership();
@@ -221,7 +223,10 @@ final class TaskRecovery implements AutoCloseable {
     }
     faults = ownership.faults();
     applyOverride();
-    if (!hasStartedLoading && !faults.isCrashLimitReached()) {
+    if (loadedTask != null && loadedTask.isHalted() && !faults.isCrashLimitReached()) {
+      loadedTask.continueProcessing(faults.recordsToSkip());
+    }
+    if (!hasStartedLoading && faults.allowsReplay()) {
       Optional.ofNullable(standbys.promoteStandby(ownership))
           .ifPresentOrElse(
               promoted -> openStandby(ownership, promoted), () -> loadCheckpoint(ownership));
@@ -364,6 +369,9 @@ final class TaskRecovery implements AutoCloseable {
 
   private void startReplay(Ownership ownership, Task task) {
     task.getCallGuard().addRecordsToSkip(faults.recordsToSkip());
+    if (faults.isCrashLimitReached()) {
+      task.haltProcessing(faults.describeStop());
+    }
     loadedTask = task;
     loadMs = getElapsedMs();
     applyOverride();

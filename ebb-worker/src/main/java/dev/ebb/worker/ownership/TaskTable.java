@@ -93,7 +93,8 @@ public final class TaskTable implements AutoCloseable {
   }
 
   public boolean isRecovering(TaskId id) {
-    return recoveries.containsKey(id);
+    TaskRecovery recovery = recoveries.get(id);
+    return recovery != null && !recovery.isServing();
   }
 
   private void add(OwnedTask owned) {

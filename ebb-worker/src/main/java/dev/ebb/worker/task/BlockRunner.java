@@ -155,7 +155,7 @@ final class BlockRunner {
       case READS_PENDING -> {
         inbox.getBatchSizer().recordWaitForReads();
         lookahead.addBlocks(
-            inbox.listUnprocessedBlocks().stream().takeWhile(hasExecutorVersion).toList());
+            inbox.listLeadingBlocks().stream().takeWhile(this::canRunAhead).toList());
         waitForReadsAfterLookahead();
       }
       case CACHE_FULL -> runStep(() -> true);
@@ -249,6 +249,12 @@ final class BlockRunner {
       compactor.beginBlock(block);
     }
     return created;
+  }
+
+  /** A failure within a repeated block must be that of a repeated call. */
+  private boolean canRunAhead(Block block) {
+    return hasExecutorVersion.test(block)
+        && (!task.getCallGuard().isRepeatingBlock() || task.getReplay().hasReadPast(block));
   }
 
   private void waitForReadsAfterLookahead() {

@@ -104,7 +104,7 @@ final class Ingress {
     while (!waiting.isEmpty()) {
       if (canAdmitBatch()) {
         admit(waiting.removeFirst());
-      } else if (getAgeNanos(waiting.getFirst()) > MAX_WAIT_NANOS) {
+      } else if (task.isSpilling() || getAgeNanos(waiting.getFirst()) > MAX_WAIT_NANOS) {
         recordRefusal(waiting.getFirst());
         answer(waiting.removeFirst(), new ProduceResult.Refused());
       } else {
@@ -137,8 +137,10 @@ final class Ingress {
     }
   }
 
+  /** A spilled batch could not be acknowledged, since its records' keys are not known yet. */
   boolean canAdmitBatch() {
     return task.hasCapacity()
+        && !task.isSpilling()
         && !outbox.blocksIngress()
         && !task.getTableFlusher().isAwaitingTable();
   }

@@ -162,6 +162,11 @@ public final class Replay {
     return checksums == null ? defaultVersion : checksums.version();
   }
 
+  /** Returns whether an earlier owner has processed {@code block}, and logged the result. */
+  boolean hasChecksums(Block block) {
+    return findChecksums(block) != null;
+  }
+
   /** Returns the revision that ran {@code block} according to the log, or else the latest. */
   Revision getRevision(Block block) {
     LogRecord.Checksums checksums = findChecksums(block);

@@ -46,7 +46,7 @@ public final class SliceIntake implements AutoCloseable {
     }
     task.addInput(slice, nowMs);
     admittedBytes += Block.getSizeBytes(slice);
-    if (trace != null) {
+    if (trace != null && !task.isSpilling()) {
       task.getTracer().onSliceAdmitted(task.getNextBlockNumber() - 1, trace);
     }
     return true;

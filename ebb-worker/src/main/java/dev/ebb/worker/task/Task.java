@@ -1,5 +1,6 @@
 package dev.ebb.worker.task;
 
+import dev.ebb.cluster.metadata.FailedRecord;
 import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.control.TaskReport;
@@ -44,6 +45,7 @@ public final class Task {
   private final TaskLifecycle lifecycle;
   private final TaskTracer tracer;
   private final Inbox inbox;
+  private final InputSpill spill;
   private final BacklogLimit backlogLimit = new BacklogLimit();
   private final WriteEstimator writes = new WriteEstimator();
   private final Outbox outbox;
@@ -77,7 +79,8 @@ public final class Task {
     state = new TaskState(store, snapshot.tableNames(), snapshot.stateSchemas());
     positions = new InputPositions(snapshot, new StoredProducers(state));
     tracer = services.tracer().createTaskTracer(id);
-    inbox = new Inbox(snapshot);
+    inbox = new Inbox(snapshot, state);
+    spill = new InputSpill(inbox, store, InputSpill.MAX_BYTES, services.limits()::getInboxBytes, this::advance);
     outbox =
         new Outbox(
             services.loop(),
@@ -150,6 +153,34 @@ public final class Task {
     return lifecycle.getPhase() == Phase.STOPPED;
   }
 
+  /** See {@link #haltProcessing}. A halted task may well be running. */
+  public boolean isHalted() {
+    return spill.isHalted();
+  }
+
+  /**
+   * Lets the task repeat what earlier owners have processed, and process nothing else. Call it
+   * before the replay. See {@link InputSpill}.
+   */
+  public void haltProcessing(String reason) {
+    spill.setHaltReason(reason);
+  }
+
+  /** Ends a halt, with the current version of the pipeline. */
+  public void continueProcessing(List<FailedRecord> recordsToSkip) {
+    List<FailedRecord> knownRecords = callGuard.listRecordsToSkip();
+    callGuard.addRecordsToSkip(
+        recordsToSkip.stream().filter(record -> !knownRecords.contains(record)).toList());
+    spill.setHaltReason(null);
+    upgradeVersion();
+    advance();
+  }
+
+  /** Returns whether a recovery from a checkpoint of this moment would need the task's faults. */
+  public boolean hasPendingFault() {
+    return isHalted() || (isSpilling() && !callGuard.listUnmatchedRequests().isEmpty());
+  }
+
   public boolean isAwaitingCheckpoint() {
     return lifecycle.getPhase() == Phase.AWAITING_CHECKPOINT;
   }
@@ -220,9 +251,13 @@ public final class Task {
       recordAvailability(taskTimeMs);
     }
     if (next != null) {
-      if (outbox.blocksProcessing()) {
+      if (outbox.blocksProcessing() || isSpilling()) {
         replay.finishBefore(next);
       }
+      if (isRunning()) {
+        spill.storeBlocks();
+      }
+      loadSpilledBlocks();
       execution.scheduleIfRunnable(); // Its version may have loaded, or a congestion has ended.
     } else if (canOpenBlock()
         && (hasQueuedOutputs || !isAwaitingUploads())
@@ -270,7 +305,8 @@ public final class Task {
         outputs.takeSnapshot(),
         state.getTableNames(),
         state.getSchemas().takeSnapshot(),
-        binding.takeSnapshot());
+        binding.takeSnapshot(),
+        inbox.getSpillRange().isEmpty() ? null : inbox.getSpillRange());
   }
 
   /** Returns an {@code earlier} snapshot without the slices that have been acknowledged since. */
@@ -350,7 +386,7 @@ public final class Task {
     var report =
         new TaskReport(
             id,
-            lifecycle.getReportedPhase(),
+            isHalted() ? TaskReport.Phase.STOPPED : lifecycle.getReportedPhase(),
             describeWait(),
             ingress.takeAdmittedRecords(),
             ingress.takeLatestTimestampMs(),
@@ -381,7 +417,12 @@ public final class Task {
    * waiting for this one in turn.
    */
   boolean hasCapacity() {
-    return canOpenBlock() && !isAwaitingUploads() && (!hasUnfinishedWork || outbox.blocksIngress());
+    return canOpenBlock() && !isAwaitingUploads() && (!isFinishingWork() || outbox.blocksIngress());
+  }
+
+  /** See {@link InputSpill#isActive}. */
+  boolean isSpilling() {
+    return spill.isActive();
   }
 
   /** Returns whether outputs of processed blocks may be waiting in the store. */
@@ -393,13 +434,24 @@ public final class Task {
     return hasUnfinishedWork;
   }
 
+  /** Spilled blocks come before any empty one, so they finish the work themselves. */
+  private boolean isFinishingWork() {
+    return hasUnfinishedWork && !isSpilling();
+  }
+
   private String describeWait() {
+    return isStopped()
+        ? lifecycle.getStopReason()
+        : spill.describeWait(services.loop().getWallTimeMs()).orElseGet(this::describeDelay);
+  }
+
+  private String describeDelay() {
     if (isRunning() && binding.isRewritingState()) {
       return "it is converting the keys that an earlier release has stored";
     }
     return isRunning() && isAwaitingUploads()
         ? "its input is throttled until the object store has caught up"
-        : externalValues.describeWait().orElseGet(lifecycle::getStopReason);
+        : externalValues.describeWait().orElse("");
   }
 
   private boolean needsEmptyBlock(long taskTimeMs) {
@@ -419,11 +471,14 @@ public final class Task {
     return isRunning()
         && !outbox.isRetainingSlices()
         && !isInboxFull()
-        && !outbox.isCongested()
+        && (isSpilling() || !outbox.isCongested())
         && services.groupCommit().hasCapacity();
   }
 
   boolean isInboxFull() {
+    if (isSpilling()) {
+      return spill.isFull();
+    }
     return inbox.getSizeBytes() >= services.limits().getInboxBytes()
         || backlogLimit.isReachedBy(inbox.getRecordCount())
         || wouldInboxFillUploadBacklog();
@@ -515,13 +570,14 @@ public final class Task {
     return inbox.getDeferredBatchBytes();
   }
 
-  /** See {@link Inbox#takeUnlogged}. A task that does not run defers nothing. */
+  /** See {@link Inbox#takeUnlogged}. A task that does not run, or that spills, defers nothing. */
   LogRecord takeLogRecord(long maxDeferredBytes, boolean canDeferSlices) {
     tracer.onBlocksLogged();
+    boolean canDefer = isRunning() && !isSpilling();
     List<Block> blocks =
-        canDeferSlices && isRunning() && effects.canOmitSlices()
+        canDeferSlices && canDefer && effects.canOmitSlices()
             ? inbox.takeProcessedUnlogged()
-            : inbox.takeUnlogged(isRunning() ? maxDeferredBytes : 0);
+            : inbox.takeUnlogged(canDefer ? maxDeferredBytes : 0);
     var record = new LogRecord(blocks, unloggedChecksums);
     unloggedChecksums = new ArrayList<>();
     return record;
@@ -545,12 +601,16 @@ public final class Task {
 
   /** Continues whatever has waited for space in the outbox, or for the store. */
   void advance() {
+    loadSpilledBlocks();
     ingress.advance();
     execution.scheduleIfRunnable();
   }
 
   /** Returns whether the task's phase lets it process {@code block}. */
   boolean allowsProcessing(Block block) {
+    if (isHalted() && !replay.hasChecksums(block)) {
+      return false;
+    }
     return switch (lifecycle.getPhase()) {
       case REPLAYING -> replay.hasReadPast(block);
       case CATCHING_UP, RUNNING -> true;
@@ -606,6 +666,10 @@ public final class Task {
     }
     callGuard.finishBlock();
     inbox.removeProcessed();
+    if (isSpilling()) {
+      callGuard.extendSearch(); // A producer's retry of the failed record follows the spill.
+      loadSpilledBlocks();
+    }
     if (isDurable) {
       releaseOutputs(block.number() + 1);
     }
@@ -624,11 +688,21 @@ public final class Task {
     if (stall != null && tracksProducers) {
       inputs.add(new Input.IngressStalled(stall));
     }
-    if (!hasUnfinishedWork) {
+    if (!isFinishingWork()) {
       inputs.addAll(watermarks.takeInputs(timeMs, getVersion()));
     }
     inputs.addAll(listOutputLimits());
+    if (isSpilling()) {
+      inputs.add(new Input.OutputRelease());
+    }
     return inputs;
+  }
+
+  /** The store of a frozen task must stay as its last cut has it. */
+  private void loadSpilledBlocks() {
+    if (lifecycle.getPhase() != Phase.FROZEN && lifecycle.getPhase() != Phase.CLOSED) {
+      spill.loadBlocks();
+    }
   }
 
   private void recordAvailability(long timeMs) {
@@ -645,6 +719,7 @@ public final class Task {
   }
 
   private void scheduleExecution() {
+    loadSpilledBlocks();
     services.scheduler().schedule(execution);
   }
 }

@@ -270,6 +270,7 @@ final class TaskExecution {
     Block block = inbox.peekUnprocessed();
     if (block == null
         || !runner.hasWork()
+        || (runner.isBetweenBlocks() && inbox.needsSpilledBlock())
         || (runner.isBetweenBlocks() && isBlockedByOutbox(block))
         || !binding.canBind(findRequiredVersion())
         || !binding.loadSenders(block, findRequiredVersion())) {

@@ -278,6 +278,6 @@ class SkipPositionTest {
     assertThatThrownBy(() -> blocks.accept(task)).isInstanceOf(VirtualMachineError.class);
     Call call = task.guard.findCall();
     requests.add(
-        new FailedRecord(call.position(), call.toString(), task.guard.qualifyReason("failed")));
+        new FailedRecord(call.position(), call.toString(), task.guard.qualifyReason("failed"), false));
   }
 }

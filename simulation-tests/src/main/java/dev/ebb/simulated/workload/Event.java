@@ -18,7 +18,7 @@ import java.util.Objects;
 public record Event(int key, int sequence, long hash, long witness) {
   public static final int KEY_COUNT = 40;
 
-  static final Codec<Event> CODEC = Codecs.ofRecord(Event.class);
+  public static final Codec<Event> CODEC = Codecs.ofRecord(Event.class);
 
   public Message toMessage() {
     return new Message(null, Bytes.wrap(CODEC.toByteArray(this)));

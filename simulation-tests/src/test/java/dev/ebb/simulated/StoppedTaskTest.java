@@ -1,0 +1,197 @@
+package dev.ebb.simulated;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ebb.api.KeyType;
+import dev.ebb.api.Pipeline;
+import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.codec.Codecs;
+import dev.ebb.cluster.TaskId;
+import dev.ebb.cluster.metadata.Ownership;
+import dev.ebb.cluster.metadata.RecoveryOverride;
+import dev.ebb.coordinator.OperatorRequest;
+import dev.ebb.simulated.cluster.ClusterConfig;
+import dev.ebb.simulated.cluster.SimulatedCluster;
+import dev.ebb.simulated.fault.Faults;
+import dev.ebb.simulation.Simulation;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A task that a record has stopped spills its inputs, and all other keys continue. */
+class StoppedTaskTest {
+  private static final int SHARD_COUNT = 3;
+  private static final ClusterConfig CONFIG =
+      new ClusterConfig(1, false, 4, SHARD_COUNT, true, 4 << 20);
+  private static final long FAILING_NUMBER = 150;
+  private static final int KEY_COUNT = 10;
+
+  /** A minute of such records exceeds all outboxes of their senders. */
+  private static final int PADDING_BYTES = 32 << 10;
+
+  private record Padded(long number, Bytes padding) {}
+
+  private enum Repair {
+    SKIP,
+    RESUME,
+    DEPLOY
+  }
+
+  private final Simulation simulation = new Simulation(1);
+  private boolean isBroken = true;
+  private SimulatedCluster cluster;
+  private NumberClient client;
+  private TaskId stoppedTask;
+
+  @ParameterizedTest
+  @EnumSource
+  void processesOtherKeysAndThenTheSpilledRecordsInOrder(Repair repair) {
+    startAndStopTask(createPipeline(/* failsInSource= */ false));
+    long firstNumber = client.getNextNumber() + 250;
+    simulation.runFor(Duration.ofSeconds(70));
+
+    long endNumber = client.getNextNumber() - 100;
+    List<Long> sent = LongStream.range(firstNumber, endNumber).boxed().toList();
+    assertThat(client.acknowledged).containsAll(sent);
+    List<Long> received = client.listReceived("results", firstNumber);
+    List<Long> runningKeys = received.stream().map(StoppedTaskTest::getKey).distinct().toList();
+    assertThat(runningKeys).isNotEmpty().doesNotContain(getKey(FAILING_NUMBER));
+    assertThat(received)
+        .containsAll(sent.stream().filter(number -> runningKeys.contains(getKey(number))).toList());
+    assertThat(cluster.findStatus().orElseThrow().waits())
+        .anyMatch(wait -> wait.matches("(?s).*spilled records in .* of at most 16384.0 MiB, .*"));
+
+    applyRepair(repair);
+    verifyResults(repair);
+    assertThat(client.listReceived("results", firstNumber).stream().filter(this::hasFailingKey))
+        .isSorted();
+  }
+
+  @Test
+  void keepsItsSpillAndItsFaultThroughFailoversAndADrain() {
+    startAndStopTask(createPipeline(/* failsInSource= */ false));
+    simulation.runFor(Duration.ofSeconds(25));
+    crashOwner();
+    simulation.runFor(Duration.ofSeconds(25));
+    var owner = getOwnership().owner();
+    cluster.submit(new OperatorRequest.Drain(owner.node(), false));
+    cluster.waitUntil("the task moves", () -> !owner.equals(getOwnership().owner()));
+    long firstNumber = client.getNextNumber() + 250;
+    simulation.runFor(Duration.ofSeconds(25));
+
+    assertThat(client.acknowledged.subSet(firstNumber, firstNumber + 500)).hasSize(500);
+    assertThat(getOwnership().faults().crashCount()).isEqualTo(2);
+    applyRepair(Repair.SKIP);
+    cluster.waitUntil(
+        "the task continues",
+        () -> client.listReceived("results", FAILING_NUMBER).stream().anyMatch(this::hasFailingKey));
+    crashOwner();
+    verifyResults(Repair.SKIP);
+  }
+
+  @Test
+  void acceptsTheRecordsOfAStoppedSourceTaskAtOtherPartitions() {
+    startAndStopTask(createPipeline(/* failsInSource= */ true));
+    long firstNumber = client.getNextNumber() + 250;
+    simulation.runFor(Duration.ofSeconds(30));
+
+    assertThat(client.acknowledged.subSet(firstNumber, firstNumber + 300 * SHARD_COUNT))
+        .hasSize(300 * (SHARD_COUNT - 1))
+        .anyMatch(this::hasFailingKey)
+        .noneMatch(number -> number % SHARD_COUNT == stoppedTask.shard());
+    applyRepair(Repair.SKIP);
+    verifyResults(Repair.SKIP);
+  }
+
+  private Pipeline createPipeline(boolean failsInSource) {
+    var pipeline = new Pipeline();
+    var padded =
+        pipeline
+            .readFrom("numbers")
+            .map(
+                "pad",
+                message ->
+                    new Padded(NumberClient.toNumber(message), Bytes.wrap(new byte[PADDING_BYTES])),
+                Codecs.ofRecord(Padded.class));
+    var routed =
+        failsInSource
+            ? padded
+            : padded
+                .keyBy(record -> (int) record.number(), KeyType.INT)
+                .<Padded>process(
+                    "route", (record, context) -> context.emit(record), Codecs.ofRecord(Padded.class));
+    routed
+        .keyBy(record -> getKey(record.number()), KeyType.LONG)
+        .<Long>process(
+            "check",
+            (record, context) -> {
+              if (isBroken && record.number() == FAILING_NUMBER) {
+                throw new UnsatisfiedLinkError();
+              }
+              context.emit(record.number());
+            },
+            Codecs.LONG)
+        .sinkTo("results", NumberClient::toMessage);
+    return pipeline;
+  }
+
+  private void startAndStopTask(Pipeline pipeline) {
+    cluster = new SimulatedCluster(simulation, CONFIG, pipeline);
+    client = new NumberClient(cluster);
+    client.retryUntilAcknowledged(FAILING_NUMBER);
+    cluster.waitForStatus("a task stops", status -> status.tasks().stopped() == 1);
+    stoppedTask =
+        cluster.readMetadata().getOwnerships().getRecords().stream()
+            .filter(record -> record.faults().isCrashLimitReached())
+            .findAny()
+            .orElseThrow()
+            .task();
+  }
+
+  private void applyRepair(Repair repair) {
+    isBroken = repair == Repair.SKIP;
+    switch (repair) {
+      case SKIP -> cluster.submit(new OperatorRequest.SkipRecord(stoppedTask.toString()));
+      case RESUME ->
+          cluster.submit(
+              new OperatorRequest.ResumeTask(stoppedTask.toString(), RecoveryOverride.NONE));
+      case DEPLOY -> cluster.deployPipeline(_ -> createPipeline(/* failsInSource= */ false));
+    }
+  }
+
+  private void verifyResults(Repair repair) {
+    cluster.waitForStatus(
+        "the task catches up", status -> status.isReady() && status.waits().isEmpty());
+    simulation.runFor(Duration.ofSeconds(5));
+    client.stopProducing();
+    simulation.runFor(Duration.ofSeconds(5));
+
+    List<Long> received = client.listReceived("results", 0);
+    assertThat(received)
+        .doesNotHaveDuplicates()
+        .containsAll(client.acknowledged.stream().filter(each -> each != FAILING_NUMBER).toList());
+    assertThat(received.contains(FAILING_NUMBER)).isEqualTo(repair != Repair.SKIP);
+    assertThat(cluster.findStatus().orElseThrow().deadLetters())
+        .isEqualTo(repair == Repair.SKIP ? 1 : 0);
+  }
+
+  private void crashOwner() {
+    new Faults(cluster)
+        .crashNode(cluster.getNode(getOwnership().owner().node()), Duration.ofSeconds(3));
+  }
+
+  private Ownership getOwnership() {
+    return cluster.readMetadata().getOwnerships().getRecord(stoppedTask);
+  }
+
+  private boolean hasFailingKey(long number) {
+    return getKey(number) == getKey(FAILING_NUMBER);
+  }
+
+  private static long getKey(long number) {
+    return number % KEY_COUNT;
+  }
+}
