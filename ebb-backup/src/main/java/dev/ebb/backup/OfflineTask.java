@@ -1,6 +1,5 @@
 package dev.ebb.backup;
 
-import dev.ebb.worker.input.Inbox;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.metadata.Layout;
@@ -17,16 +16,15 @@ import dev.ebb.worker.format.Block;
 import dev.ebb.worker.format.Input;
 import dev.ebb.worker.format.TaskSnapshot;
 import dev.ebb.worker.input.BlockReader;
+import dev.ebb.worker.input.Inbox;
 import dev.ebb.worker.output.OutputPartition;
 import dev.ebb.worker.output.RecordBuffer;
 import dev.ebb.worker.topic.BatchDecoder;
 import java.io.IOException;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.TreeMap;
 
 /**

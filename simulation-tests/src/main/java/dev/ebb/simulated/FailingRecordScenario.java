@@ -40,7 +40,8 @@ final class FailingRecordScenario {
                 cause, () -> scenario.getFaults().crashNode(node, Duration.ofSeconds(1)));
       }
     }
-    Cancellable operator = cluster.getLoop().schedulePeriodically(operatorInterval, this::resumeStoppedTasks);
+    Cancellable operator =
+        cluster.getLoop().schedulePeriodically(operatorInterval, this::resumeStoppedTasks);
     for (Schedules.Kind kind :
         List.of(
             Schedules.Kind.RANDOM_FAULTS,

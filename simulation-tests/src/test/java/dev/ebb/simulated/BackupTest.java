@@ -1,10 +1,9 @@
 package dev.ebb.simulated;
 
-import java.util.function.BooleanSupplier;
-import dev.ebb.api.KeyType;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.ebb.api.KeyType;
 import dev.ebb.api.Message;
 import dev.ebb.api.Pipeline;
 import dev.ebb.api.Stream;
@@ -47,6 +46,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -183,7 +183,8 @@ class BackupTest {
     startSource(0, () -> new StoppingWorkload(new HashChainWorkload(), isBroken::get));
     source.waitForStatus(
         "a task has spilled 100 records",
-        status -> status.waits().stream().anyMatch(wait -> wait.matches("(?s).* \\d{3} spilled.*")));
+        status ->
+            status.waits().stream().anyMatch(wait -> wait.matches("(?s).* \\d{3} spilled.*")));
     writeBackup(Duration.ZERO);
     isBroken.set(false);
 

@@ -1,13 +1,13 @@
 package dev.ebb.simulated;
 
-import dev.ebb.simulation.Fuzzer;
-import org.junit.jupiter.params.provider.MethodSource;
-import java.util.stream.IntStream;
-import java.time.Duration;
 import dev.ebb.simulated.cluster.ClusterConfig;
+import dev.ebb.simulation.Fuzzer;
 import dev.ebb.simulation.Simulation;
+import java.time.Duration;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class FailingRecordTest {

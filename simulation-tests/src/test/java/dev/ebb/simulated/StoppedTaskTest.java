@@ -87,7 +87,8 @@ class StoppedTaskTest {
     applyRepair(Repair.SKIP);
     cluster.waitUntil(
         "the task continues",
-        () -> client.listReceived("results", FAILING_NUMBER).stream().anyMatch(this::hasFailingKey));
+        () ->
+            client.listReceived("results", FAILING_NUMBER).stream().anyMatch(this::hasFailingKey));
     crashOwner();
     verifyResults(Repair.SKIP);
   }
@@ -122,7 +123,9 @@ class StoppedTaskTest {
             : padded
                 .keyBy(record -> (int) record.number(), KeyType.INT)
                 .<Padded>process(
-                    "route", (record, context) -> context.emit(record), Codecs.ofRecord(Padded.class));
+                    "route",
+                    (record, context) -> context.emit(record),
+                    Codecs.ofRecord(Padded.class));
     routed
         .keyBy(record -> getKey(record.number()), KeyType.LONG)
         .<Long>process(

@@ -107,12 +107,20 @@ public sealed interface Command {
       @Since(Revision.V4) boolean keepsFaults)
       implements Command {
     /** Creates the commit of a task that has no record to skip, and is not stopped. */
-    public CommitCheckpoint(TaskId task, int expectedEpoch, Incarnation owner, @Nullable String parent, @Nullable String checkpoint, long startIndex, int version) {
+    public CommitCheckpoint(
+        TaskId task,
+        int expectedEpoch,
+        Incarnation owner,
+        @Nullable String parent,
+        @Nullable String checkpoint,
+        long startIndex,
+        int version) {
       this(task, expectedEpoch, owner, parent, checkpoint, startIndex, version, false);
     }
 
     public CommitCheckpoint withCheckpoint(String name) {
-      return new CommitCheckpoint(task, expectedEpoch, owner, parent, name, startIndex, version, keepsFaults);
+      return new CommitCheckpoint(
+          task, expectedEpoch, owner, parent, name, startIndex, version, keepsFaults);
     }
   }
 

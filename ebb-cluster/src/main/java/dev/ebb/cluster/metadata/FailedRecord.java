@@ -13,4 +13,5 @@ import org.jspecify.annotations.Nullable;
  * @param reason the text for its dead letter
  * @param isReplayed whether an earlier owner had completed the block
  */
-public record FailedRecord(long position, @Nullable String call, String reason, @Since(Revision.V4) boolean isReplayed) {}
+public record FailedRecord(
+    long position, @Nullable String call, String reason, @Since(Revision.V4) boolean isReplayed) {}

@@ -92,7 +92,8 @@ public record TaskFaults(
   }
 
   public TaskFaults clearWaiver() {
-    return new TaskFaults(crashCount, lastError, RecoveryOverride.NONE, failedRecord, recordsToSkip);
+    return new TaskFaults(
+        crashCount, lastError, RecoveryOverride.NONE, failedRecord, recordsToSkip);
   }
 
   public TaskFaults addOverride(RecoveryOverride granted) {

@@ -205,7 +205,9 @@ public final class OwnershipTable {
     // An input that crashed a worker may not be logged. Its retry can follow the first checkpoint.
     boolean isFirstOnOwner = record.ranges().size() > 1;
     TaskFaults remaining = isFirstOnOwner ? record.faults().clearDecisions() : TaskFaults.NONE;
-    replace(record, committed.withFaults(command.keepsFaults() ? record.faults().clearWaiver() : remaining));
+    replace(
+        record,
+        committed.withFaults(command.keepsFaults() ? record.faults().clearWaiver() : remaining));
     return ACCEPTED;
   }
 

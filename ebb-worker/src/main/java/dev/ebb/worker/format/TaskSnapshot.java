@@ -57,7 +57,19 @@ public record TaskSnapshot(
       List<String> tableNames,
       Map<String, SchemaHistory> stateSchemas,
       List<CombineBuffer> combineBuffers) {
-    this(nextBlockNumber, blockTimeMs, blocks, nextIngressOffset, producers, sources, channels, outputs, tableNames, stateSchemas, combineBuffers, null);
+    this(
+        nextBlockNumber,
+        blockTimeMs,
+        blocks,
+        nextIngressOffset,
+        producers,
+        sources,
+        channels,
+        outputs,
+        tableNames,
+        stateSchemas,
+        combineBuffers,
+        null);
   }
 
   public SpillRange getSpill() {

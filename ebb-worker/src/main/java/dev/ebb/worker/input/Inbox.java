@@ -1,16 +1,16 @@
 package dev.ebb.worker.input;
 
-import java.util.stream.Stream;
 import dev.ebb.runtime.keyed.TaskState;
-import dev.ebb.worker.format.SpillRange;
 import dev.ebb.runtime.operator.ChainExecutor;
 import dev.ebb.worker.format.Block;
 import dev.ebb.worker.format.Input;
+import dev.ebb.worker.format.SpillRange;
 import dev.ebb.worker.format.TaskSnapshot;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -225,7 +225,8 @@ public final class Inbox {
   /** Returns the size of the blocks that a later {@link #spillBlocks} will move. */
   public long countBytesToSpill() {
     return spilledBlocks.isEmpty()
-        ? sizeBytes - leadingBlocks.stream().limit(MIN_LEADING_BLOCKS).mapToLong(Block::getSizeBytes).sum()
+        ? sizeBytes
+            - leadingBlocks.stream().limit(MIN_LEADING_BLOCKS).mapToLong(Block::getSizeBytes).sum()
         : trailingBlocks.stream().mapToLong(Block::getSizeBytes).sum();
   }
 

@@ -33,7 +33,12 @@ final class InputSpill {
   private long rateStartTimeMs = -1;
   private long rateStartBytes;
 
-  InputSpill(Inbox inbox, TaskStore store, long maxBytes, LongSupplier inboxBytes, Runnable onReadsComplete) {
+  InputSpill(
+      Inbox inbox,
+      TaskStore store,
+      long maxBytes,
+      LongSupplier inboxBytes,
+      Runnable onReadsComplete) {
     this.inbox = inbox;
     this.store = store;
     this.maxBytes = maxBytes;
@@ -52,7 +57,9 @@ final class InputSpill {
     return haltReason != null;
   }
 
-  /** Returns whether new blocks go to the store: during a halt, and until the task has caught up. */
+  /**
+   * Returns whether new blocks go to the store: during a halt, and until the task has caught up.
+   */
   boolean isActive() {
     return isHalted() || !inbox.getSpillRange().isEmpty();
   }

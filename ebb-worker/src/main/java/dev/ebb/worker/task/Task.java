@@ -1,9 +1,9 @@
 package dev.ebb.worker.task;
 
-import dev.ebb.cluster.metadata.FailedRecord;
 import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.control.TaskReport;
+import dev.ebb.cluster.metadata.FailedRecord;
 import dev.ebb.runtime.eventtime.IngressStall;
 import dev.ebb.runtime.keyed.TaskState;
 import dev.ebb.runtime.operator.BoundedOutput;
@@ -80,7 +80,9 @@ public final class Task {
     positions = new InputPositions(snapshot, new StoredProducers(state));
     tracer = services.tracer().createTaskTracer(id);
     inbox = new Inbox(snapshot, state);
-    spill = new InputSpill(inbox, store, InputSpill.MAX_BYTES, services.limits()::getInboxBytes, this::advance);
+    spill =
+        new InputSpill(
+            inbox, store, InputSpill.MAX_BYTES, services.limits()::getInboxBytes, this::advance);
     outbox =
         new Outbox(
             services.loop(),

@@ -278,6 +278,7 @@ class SkipPositionTest {
     assertThatThrownBy(() -> blocks.accept(task)).isInstanceOf(VirtualMachineError.class);
     Call call = task.guard.findCall();
     requests.add(
-        new FailedRecord(call.position(), call.toString(), task.guard.qualifyReason("failed"), false));
+        new FailedRecord(
+            call.position(), call.toString(), task.guard.qualifyReason("failed"), false));
   }
 }

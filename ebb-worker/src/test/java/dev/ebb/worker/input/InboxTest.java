@@ -1,18 +1,17 @@
 package dev.ebb.worker.input;
 
-import dev.ebb.simulation.Simulation;
-import java.util.ArrayList;
-import java.util.Map;
-import java.util.List;
-import dev.ebb.state.offline.OfflineTaskStore;
-import dev.ebb.runtime.keyed.TaskState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.cluster.TaskId;
+import dev.ebb.runtime.keyed.TaskState;
+import dev.ebb.simulation.Simulation;
+import dev.ebb.state.offline.OfflineTaskStore;
 import dev.ebb.worker.format.Block;
 import dev.ebb.worker.format.Input;
 import dev.ebb.worker.format.TaskSnapshot;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class InboxTest {
@@ -21,7 +20,9 @@ class InboxTest {
   private static final Input SLICE =
       new Input.Slice(new TaskId(0, 0), new TaskId(0, 1), 0, 1, 1, 0, PAYLOAD);
 
-  private final TaskState state = new TaskState(new OfflineTaskStore(new Simulation(0).getObjectStore(), List.of()), List.of(), Map.of());
+  private final TaskState state =
+      new TaskState(
+          new OfflineTaskStore(new Simulation(0).getObjectStore(), List.of()), List.of(), Map.of());
   private final Inbox inbox = new Inbox(TaskSnapshot.EMPTY, state);
 
   @Test

@@ -90,7 +90,8 @@ class InputSpillTest {
     records.writeBytes(Bytes.wrap(new byte[RECORD_BYTES]));
     long sequence = inbox.getNextBlockNumber();
     inbox.add(
-        new Input.Slice(new TaskId(0, 0), new TaskId(1, 0), sequence, 1, 1, 0, records.asBytes()), 0);
+        new Input.Slice(new TaskId(0, 0), new TaskId(1, 0), sequence, 1, 1, 0, records.asBytes()),
+        0);
     inbox.sealIfOpen();
   }
 }
