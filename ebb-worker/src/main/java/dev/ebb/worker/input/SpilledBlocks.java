@@ -1,7 +1,7 @@
 package dev.ebb.worker.input;
 
-import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Codec;
+import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.api.compat.Revision;

@@ -168,7 +168,7 @@ final class Standby implements StandbyState.Listener {
   @Nullable Promotion promote(Ownership record) {
     boolean hasUsableRecord =
         record.epoch() == source.epoch() + 1
-            && !record.faults().isCrashLimitReached()
+            && record.faults().allowsReplay()
             && record.faults().waiver() == RecoveryOverride.NONE;
     if (!hasUsableRecord || !state.tryRebase(record.checkpoint())) {
       close("it does not fit the ownership record");
