@@ -1,8 +1,12 @@
 package dev.ebb.admin.http;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufOutputStream;
 import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
@@ -124,6 +128,18 @@ final class HttpConnection {
           .ifPresentOrElse(
               length -> HttpUtil.setContentLength(head, length),
               () -> HttpUtil.setTransferEncodingChunked(head, supportsChunks(request)));
+      if (body.getLength().orElse(Long.MAX_VALUE) <= CHUNK_BYTES) {
+        ByteBuf content = Unpooled.buffer();
+        body.writeTo(new ByteBufOutputStream(content));
+        channel.writeMessage(
+            new DefaultFullHttpResponse(
+                head.protocolVersion(),
+                head.status(),
+                content,
+                head.headers(),
+                EmptyHttpHeaders.INSTANCE));
+        return;
+      }
       channel.writeMessage(head);
       var output = new BufferedOutputStream(new ContentStream(channel), CHUNK_BYTES);
       body.writeTo(output);

@@ -2,18 +2,20 @@ package dev.ebb.admin.http;
 
 import dev.ebb.cluster.security.Right;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.net.HttpURLConnection;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 
 /** Passes each request to the first route that matches it. Routes may be added while it serves. */
 public final class Router {
   public static final int MAX_AUTHORIZED_REQUESTS = 128;
 
-  private final Semaphore requestPermits = new Semaphore(MAX_AUTHORIZED_REQUESTS);
+  private final Semaphore requestPermits = new Semaphore(MAX_AUTHORIZED_REQUESTS, /* fair= */ true);
   private final List<Route> routes = new CopyOnWriteArrayList<>();
   private final AccessPolicy policy;
 
@@ -35,7 +37,7 @@ public final class Router {
     if (route.rights().contains(Right.NONE)) {
       return route.handler().handle(matched);
     }
-    if (!requestPermits.tryAcquire()) {
+    if (!tryAcquirePermit()) {
       throw new HttpException(
           HttpURLConnection.HTTP_UNAVAILABLE,
           "the node is serving " + MAX_AUTHORIZED_REQUESTS + " other requests");
@@ -45,6 +47,16 @@ public final class Router {
       return route.handler().handle(matched);
     } finally {
       requestPermits.release();
+    }
+  }
+
+  /** Short requests of more clients than there are permits wait in turn. */
+  private boolean tryAcquirePermit() throws InterruptedIOException {
+    try {
+      return requestPermits.tryAcquire(1, TimeUnit.SECONDS);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException();
     }
   }
 

@@ -15,10 +15,13 @@ import dev.ebb.gateway.rpc.TopicClient;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.node.ObjectNode;
+import tools.jackson.databind.util.RawValue;
 
 /** The HTTP API of the topics and the state. docs/topics.md describes it. */
 public final class TopicRoutes {
@@ -43,6 +46,10 @@ public final class TopicRoutes {
       @Nullable Long retentionMs,
       @Nullable Long retentionBytes,
       @Nullable Boolean deleteUnread) {}
+
+  private static final int MAX_KEY_COUNT = 1000;
+
+  private record KeyList(@Nullable List<@Nullable String> keys) {}
 
   private final TopicClient client;
 
@@ -77,6 +84,7 @@ public final class TopicRoutes {
         createRoute("GET", "/topics", Right.MONITOR, _ -> topics.listTopics()),
         createRoute("POST", "/topic-settings/*", Right.ADMINISTER, topics::configureTopic),
         createRoute("GET", "/state", Right.CONSUME, topics::readState),
+        createRoute("POST", "/state", Right.CONSUME, topics::readStates),
         createRoute(
             "GET", BackupRoutes.CLUSTER_PATH, Right.ADMINISTER, _ -> backups.describeCluster()),
         createRoute("POST", BackupRoutes.STEPS_PATH, Right.ADMINISTER, backups::runSteps));
@@ -141,6 +149,22 @@ public final class TopicRoutes {
     var query = new QueryParameters(request, Set.of("stage", "key"));
     String json = client.readState(query.getRequired("stage"), query.getRequired("key"));
     return Response.create(HttpURLConnection.HTTP_OK, Json.CONTENT_TYPE, json + "\n");
+  }
+
+  private Response readStates(Request request) throws IOException {
+    String stage = new QueryParameters(request, Set.of("stage")).getRequired("stage");
+    List<@Nullable String> listed = parseBody(request, KeyList.class).keys();
+    if (listed == null || listed.size() > MAX_KEY_COUNT || listed.contains(null)) {
+      throw createInvalid(
+          "keys must be a list of at most " + MAX_KEY_COUNT + " strings or numbers");
+    }
+    List<String> keys = listed.stream().map(Objects::requireNonNull).distinct().toList();
+    List<String> states = client.readStates(stage, keys);
+    ObjectNode statesByKey = Json.MAPPER.createObjectNode();
+    for (int index = 0; index < keys.size(); index++) {
+      statesByKey.putRawValue(keys.get(index), new RawValue(states.get(index)));
+    }
+    return Response.createJson(statesByKey);
   }
 
   private static TopicView describeTopic(RpcMessage.Topic topic) {

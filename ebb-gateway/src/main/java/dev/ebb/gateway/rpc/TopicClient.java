@@ -24,9 +24,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +38,7 @@ import org.jspecify.annotations.Nullable;
 public final class TopicClient {
   static final Duration RETRY_TIMEOUT = Duration.ofSeconds(2);
 
+  private static final int MAX_STATE_CHARS = 16 << 20;
   private static final Duration RETRY_DELAY = Duration.ofMillis(25);
   private static final Duration MAX_LAYOUT_AGE = Duration.ofMillis(500);
   private static final Duration FIRST_REFRESH_INTERVAL = Duration.ofSeconds(1);
@@ -103,6 +106,38 @@ public final class TopicClient {
     return ((RpcMessage.State) callAnyWorker(new RpcMessage.ReadState(stage, key))).json();
   }
 
+  /** Like {@link #readState} for each of {@code keys}, at once. They are no common snapshot. */
+  public List<String> readStates(String stage, List<String> keys) {
+    Address worker = chooseWorker();
+    var remainingChars = new AtomicLong(MAX_STATE_CHARS);
+    UnaryOperator<Body> limitSize =
+        answer ->
+            answer instanceof RpcMessage.State(String json)
+                    && remainingChars.addAndGet(-json.length()) < 0
+                ? new RpcMessage.Invalid(
+                    "the states exceed " + MAX_STATE_CHARS + " characters; ask for fewer keys")
+                : answer;
+    List<CompletableFuture<Body>> answers =
+        keys.stream()
+            .map(
+                key ->
+                    sendWithRedirect(worker, new RpcMessage.ReadState(stage, key))
+                        .thenApply(limitSize))
+            .toList();
+    var states = new ArrayList<String>();
+    for (int index = 0; index < keys.size(); index++) {
+      Body answer = answers.get(index).join();
+      if (answer instanceof RpcMessage.Redirect || answer instanceof RpcMessage.Unavailable) {
+        answer = limitSize.apply(new RpcMessage.State(readState(stage, keys.get(index))));
+      }
+      if (answer instanceof RpcMessage.Invalid(String reason)) {
+        throw new RpcException(Kind.INVALID, reason);
+      }
+      states.add(((RpcMessage.State) answer).json());
+    }
+    return states;
+  }
+
   /** Returns the state of each of {@code ids} in a partition of the dead-letter topic. */
   public List<DeadLetterState> readDeadLetterStates(int partition, List<RedriveHeader.Id> ids) {
     var request = new RpcMessage.ReadDeadLetterStates(partition, ids);
@@ -166,7 +201,17 @@ public final class TopicClient {
   }
 
   private Body callAnyWorker(Body request) {
-    return callAnyWorker(worker -> connections.send(worker, request).join());
+    return callAnyWorker(worker -> sendWithRedirect(worker, request).join());
+  }
+
+  private CompletableFuture<Body> sendWithRedirect(@Nullable Address worker, Body request) {
+    return connections
+        .send(worker, request)
+        .thenCompose(
+            answer ->
+                answer instanceof RpcMessage.Redirect(Address owner)
+                    ? connections.send(owner, request)
+                    : CompletableFuture.completedFuture(answer));
   }
 
   private Body callAnyWorker(Function<Address, Body> call) {
@@ -174,9 +219,6 @@ public final class TopicClient {
     do {
       Address worker = chooseWorker();
       Body answer = worker == null ? new RpcMessage.Unavailable() : call.apply(worker);
-      if (answer instanceof RpcMessage.Redirect(Address owner)) {
-        answer = call.apply(owner);
-      }
       switch (answer) {
         case RpcMessage.Invalid(String reason) -> throw new RpcException(Kind.INVALID, reason);
         case RpcMessage.Redirect _ -> prepareRetry();

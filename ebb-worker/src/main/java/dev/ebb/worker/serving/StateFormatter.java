@@ -37,14 +37,26 @@ record StateFormatter(StageState state) {
       boolean hasCurrentSchema,
       Supplier<@Nullable Object> reader) {}
 
-  /** Returns the states of {@code function} by name. */
-  Map<String, @Nullable Object> readStates(Object function) {
+  /**
+   * The descriptors of a stage's function.
+   *
+   * @param mentioned those that its class mentions, which may belong to other stages
+   */
+  record Descriptors(List<Object> reachable, List<Object> mentioned) {
+    /** Parses bytecode, which takes milliseconds. */
+    static Descriptors scanFunction(Object function) {
+      return new Descriptors(
+          StateFinder.findDescriptors(function), ConstantScanner.findDescriptors(function));
+    }
+  }
+
+  /** Returns the states by name. */
+  Map<String, @Nullable Object> readStates(Descriptors descriptors) {
     // A read records its schema, so all candidates are classified first.
     Map<String, List<Candidate>> candidatesByName =
         Stream.concat(
-                streamCandidates(StateFinder.findDescriptors(function)),
-                streamCandidates(ConstantScanner.findDescriptors(function))
-                    .filter(Candidate::isUsed))
+                streamCandidates(descriptors.reachable),
+                streamCandidates(descriptors.mentioned).filter(Candidate::isUsed))
             .collect(Collectors.groupingBy(Candidate::name));
     var states = new TreeMap<String, @Nullable Object>();
     candidatesByName.forEach(

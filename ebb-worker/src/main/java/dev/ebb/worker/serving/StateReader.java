@@ -21,6 +21,8 @@ import dev.ebb.state.StateUnavailableException;
 import dev.ebb.worker.ownership.TaskTable;
 import dev.ebb.worker.task.Task;
 import dev.ebb.worker.topic.StateResult;
+import java.time.Duration;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -29,10 +31,15 @@ import java.util.function.Function;
 
 /** Reads one key's state for an operator. */
 public final class StateReader {
+  /** A function may create a descriptor late, and a replaced version must be released. */
+  private static final Duration DESCRIPTOR_RETENTION = Duration.ofSeconds(1);
+
   private final EventLoop loop;
   private final PipelineVersions versions;
   private final TaskTable table;
   private final ReadBarrier barrier;
+  private final IdentityHashMap<Object, StateFormatter.Descriptors> descriptorsByFunction =
+      new IdentityHashMap<>();
 
   private record Query(Topology topology, Stage stage, Object key, TaskId task) {}
 
@@ -151,7 +158,15 @@ public final class StateReader {
     expiry.loadState();
     expiry.advanceTime(loop.getWallTimeMs()); // An idle task's own time lags.
     var state = new StageState(taskState, stage.name(), keys, expiry);
-    return new StateResult.Found(
-        new StateFormatter(state).readStates(((Stage.KeyedProcess) stage.operation()).function()));
+    return new StateResult.Found(new StateFormatter(state).readStates(getDescriptors(stage)));
+  }
+
+  private StateFormatter.Descriptors getDescriptors(Stage stage) {
+    return descriptorsByFunction.computeIfAbsent(
+        ((Stage.KeyedProcess) stage.operation()).function(),
+        function -> {
+          loop.schedule(DESCRIPTOR_RETENTION, () -> descriptorsByFunction.remove(function));
+          return StateFormatter.Descriptors.scanFunction(function);
+        });
   }
 }
