@@ -8,7 +8,7 @@
   </parent>
 
   <artifactId>ebb-peers-nexmark</artifactId>
-  <description>Four Nexmark queries, with a generator and a checker.</description>
+  <description>Seven Nexmark queries, with a generator and a checker.</description>
 
   <dependencies>
     <dependency>

@@ -2,10 +2,12 @@ package dev.ebb.peers.common;
 
 import dev.ebb.api.Message;
 import dev.ebb.api.Stage;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -24,6 +26,8 @@ public final class ChainRunner {
   private final ChainOutput output;
   private final StateCache cache;
   private final TimerQueue timers;
+  private final TimerQueue eventTimers;
+  private final Int2LongOpenHashMap watermarksByShard = new Int2LongOpenHashMap();
   private final Map<Integer, Consumer<Object>> consumersByStage = new HashMap<>();
   private final Map<Integer, LongConsumer> timerHandlersByStage = new HashMap<>();
 
@@ -36,13 +40,15 @@ public final class ChainRunner {
     this.plan = plan;
     this.output = output;
     this.cache = new StateCache(store);
-    this.timers = new TimerQueue(store);
+    this.timers = new TimerQueue(store, 0);
+    this.eventTimers = new TimerQueue(store, 1);
     this.head = getConsumer(plan.getHead(chain));
   }
 
   /** Loads the timers of a shard that this instance owns. */
   public void restoreTimers(int shard) {
     timers.restoreShard(shard);
+    eventTimers.restoreShard(shard);
   }
 
   /** Runs chain 0 on a record of the input topic. */
@@ -60,12 +66,19 @@ public final class ChainRunner {
   /** Fires the timers and emits the pre-aggregates that are due. */
   public void advanceTime() {
     long nowMs = System.currentTimeMillis();
-    for (var timer = timers.pollDue(nowMs); timer != null; timer = timers.pollDue(nowMs)) {
-      cache.selectShard(timer.shard());
-      cache.selectKey(timer.key());
-      Objects.requireNonNull(timerHandlersByStage.get(timer.stageIndex())).accept(timer.timeMs());
-    }
+    fireTimers(timers, nowMs);
     combinersByStage.values().forEach(combiner -> combiner.flushIfDue(nowMs));
+  }
+
+  public void advanceWatermark(long watermarkMs) {
+    fireTimers(eventTimers, watermarkMs);
+  }
+
+  /** Returns the watermark of chain 0, once each of its {@code shardCount} shards has one. */
+  public OptionalLong findSourceWatermarkMs(int shardCount) {
+    return watermarksByShard.size() < shardCount
+        ? OptionalLong.empty()
+        : watermarksByShard.values().longStream().min();
   }
 
   /** Emits all pre-aggregates and writes all changed state. Precedes each checkpoint or commit. */
@@ -73,6 +86,15 @@ public final class ChainRunner {
     combinersByStage.values().forEach(Combiner::flush);
     cache.flush();
     timers.flush();
+    eventTimers.flush();
+  }
+
+  private void fireTimers(TimerQueue queue, long timeMs) {
+    for (var timer = queue.pollDue(timeMs); timer != null; timer = queue.pollDue(timeMs)) {
+      cache.selectShard(timer.shard());
+      cache.selectKey(timer.key());
+      Objects.requireNonNull(timerHandlersByStage.get(timer.stageIndex())).accept(timer.timeMs());
+    }
   }
 
   private Consumer<Object> getConsumer(Stage stage) {
@@ -85,7 +107,7 @@ public final class ChainRunner {
   }
 
   private Consumer<Object> createConsumer(Stage stage) {
-    var context = new StageContext(stage, cache, timers, plan.cachesEncodedRecords());
+    var context = new StageContext(stage, cache, stage.usesEventTime() ? eventTimers : timers, plan.cachesEncodedRecords());
     for (ChainPlan.Edge edge : plan.getEdges(stage)) {
       context.addOutput(edge.input().tag(), connectEdge(edge));
     }
@@ -96,8 +118,16 @@ public final class ChainRunner {
         timerHandlersByStage.put(stage.index(), timeMs -> function.onTimer(timeMs, context));
         yield record -> function.process(record, context);
       }
-      case Stage.EventTime _ ->
-          throw new UnsupportedOperationException("stage '" + stage.name() + "' uses event time");
+      case Stage.EventTime(var timeSelector, var settings) -> {
+        long disorderMs = settings.maxDisorder().toMillis();
+        yield record -> {
+          long watermarkMs = timeSelector.applyAsLong(record) - disorderMs;
+          if (watermarkMs > watermarksByShard.get(cache.getShard())) {
+            watermarksByShard.put(cache.getShard(), watermarkMs);
+          }
+          context.emit(record);
+        };
+      }
       case Stage.Combine combine -> {
         var combiner = new Combiner(combine, context::emit);
         combinersByStage.put(stage.index(), combiner);

@@ -22,6 +22,7 @@ final class StageContext implements KeyedContext<Object, Object> {
   private final StateCache cache;
   private final TimerQueue timers;
   private final boolean encodesRecords;
+  private final boolean hasWindows;
   private final Map<String, Consumer<Object>> sideOutputs = new HashMap<>();
   private final Map<String, StateCache.Column<?>> columns = new HashMap<>();
   private @Nullable Consumer<Object> mainOutput;
@@ -29,6 +30,7 @@ final class StageContext implements KeyedContext<Object, Object> {
   StageContext(Stage stage, StateCache cache, TimerQueue timers, boolean encodesRecords) {
     this.encodesRecords = encodesRecords;
     this.stage = stage;
+    this.hasWindows = stage.findWindows() != null;
     this.cache = cache;
     this.timers = timers;
   }
@@ -62,6 +64,11 @@ final class StageContext implements KeyedContext<Object, Object> {
   }
 
   @Override
+  public long getWatermarkMs() {
+    return timers.getTimeMs();
+  }
+
+  @Override
   public RandomGenerator getRandom() {
     return ThreadLocalRandom.current();
   }
@@ -85,6 +92,9 @@ final class StageContext implements KeyedContext<Object, Object> {
 
   @Override
   public <M, V> MapState<M, V> getState(MapState.Descriptor<M, V> descriptor) {
+    if (hasWindows) {
+      return getColumn(descriptor.name(), descriptor, SmallMapColumn<M, V>::new);
+    }
     return getColumn(descriptor.name(), descriptor, MapColumn<M, V>::new);
   }
 

@@ -10,7 +10,7 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The timers of a chain's instance. The pipeline has few, so a shard's are one entry of the store.
+ * The timers of one clock of a chain's instance. A shard's are one entry of the store.
  */
 final class TimerQueue {
   record Timer(long timeMs, int stageIndex, long key, int shard) {}
@@ -19,23 +19,36 @@ final class TimerQueue {
 
   private static final Codec<ShardTimers> CODEC = Codecs.ofRecord(ShardTimers.class);
 
+  private static final Comparator<Timer> ORDER =
+      (left, right) -> {
+        if (left.timeMs != right.timeMs) {
+          return Long.compare(left.timeMs, right.timeMs);
+        }
+        return left.key != right.key
+            ? Long.compare(left.key, right.key)
+            : Integer.compare(left.stageIndex, right.stageIndex);
+      };
+
   /** Shorter than the key of any state entry. */
-  private static final byte[] STORE_KEY = {0};
+  private final byte[] storeKey;
 
   private final ShardStore store;
   private final Set<Integer> dirtyShards = new HashSet<>();
-  private final TreeSet<Timer> timers =
-      new TreeSet<>(
-          Comparator.comparingLong(Timer::timeMs)
-              .thenComparingInt(Timer::stageIndex)
-              .thenComparingLong(Timer::key));
+  private final TreeSet<Timer> timers = new TreeSet<>(ORDER);
+  private long timeMs;
 
-  TimerQueue(ShardStore store) {
+  TimerQueue(ShardStore store, int queueNumber) {
     this.store = store;
+    storeKey = new byte[] {(byte) queueNumber};
+  }
+
+  /** Returns the time through which timers are due. */
+  long getTimeMs() {
+    return timeMs;
   }
 
   void restoreShard(int shard) {
-    byte[] bytes = store.get(shard, STORE_KEY);
+    byte[] bytes = store.get(shard, storeKey);
     if (bytes != null) {
       timers.addAll(CODEC.fromByteArray(bytes).timers());
     }
@@ -54,6 +67,7 @@ final class TimerQueue {
   }
 
   @Nullable Timer pollDue(long nowMs) {
+    timeMs = nowMs;
     if (timers.isEmpty() || timers.first().timeMs() > nowMs) {
       return null;
     }
@@ -65,7 +79,7 @@ final class TimerQueue {
   void flush() {
     for (int shard : dirtyShards) {
       List<Timer> shardTimers = timers.stream().filter(timer -> timer.shard() == shard).toList();
-      store.put(shard, STORE_KEY, CODEC.toByteArray(new ShardTimers(shardTimers)));
+      store.put(shard, storeKey, CODEC.toByteArray(new ShardTimers(shardTimers)));
     }
     dirtyShards.clear();
   }

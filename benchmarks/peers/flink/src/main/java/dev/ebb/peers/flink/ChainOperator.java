@@ -18,6 +18,7 @@ import org.apache.flink.api.common.typeutils.base.array.BytePrimitiveArraySerial
 import org.apache.flink.runtime.state.CheckpointableKeyedStateBackend;
 import org.apache.flink.streaming.api.operators.AbstractStreamOperator;
 import org.apache.flink.streaming.api.operators.OneInputStreamOperator;
+import org.apache.flink.streaming.api.watermark.Watermark;
 import org.apache.flink.streaming.runtime.streamrecord.StreamRecord;
 import org.apache.flink.util.FlinkRuntimeException;
 import org.apache.flink.util.OutputTag;
@@ -75,7 +76,7 @@ final class ChainOperator<T> extends AbstractStreamOperator<ChainOperator.TopicM
     long tickMs = ChainRunner.TICK_INTERVAL.toMillis();
     var _ =
         getProcessingTimeService()
-            .scheduleWithFixedDelay(_ -> runner.advanceTime(), tickMs, tickMs);
+            .scheduleWithFixedDelay(_ -> advanceTime(), tickMs, tickMs);
   }
 
   /** Saves Flink's selection of the key for each record, which only a cache miss needs. */
@@ -87,6 +88,20 @@ final class ChainOperator<T> extends AbstractStreamOperator<ChainOperator.TopicM
   @Override
   public void processElement(StreamRecord<T> element) {
     dispatcher.dispatchRecord(runner, element.getValue());
+  }
+
+  @Override
+  public void processWatermark(Watermark watermark) throws Exception {
+    runner.advanceWatermark(watermark.getTimestamp());
+    super.processWatermark(watermark);
+  }
+
+  private void advanceTime() {
+    runner.advanceTime();
+    int parallelism = getRuntimeContext().getTaskInfo().getNumberOfParallelSubtasks();
+    runner
+        .findSourceWatermarkMs(shardKeys.getCount() / parallelism)
+        .ifPresent(timeMs -> output.emitWatermark(new Watermark(timeMs)));
   }
 
   @Override

@@ -61,7 +61,7 @@ public final class Main implements Callable<Integer> {
   @Option(
       names = "--nexmark",
       paramLabel = "<query>",
-      description = "Run q1, q3, q5 or q8 instead, on Ebb or Flink.")
+      description = "Run q1, q3, q4, q5, q7, q8 or q11 instead, on Ebb or Flink.")
   private @Nullable String nexmarkQuery;
 
   @Option(

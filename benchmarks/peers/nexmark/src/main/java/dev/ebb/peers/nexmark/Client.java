@@ -28,14 +28,18 @@ public final class Client {
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(50);
   private static final Duration STRAGGLER_TIMEOUT = Duration.ofMinutes(2);
 
+  /** Ticks follow the events for longer than any window lasts. */
+  private static final Duration CLOSING_TIME = Duration.ofSeconds(12);
+
+  private static final Duration TICK_INTERVAL = Duration.ofMillis(100);
+
   /** How long the result must stay correct, so that duplicates are detected. */
   private static final Duration DUPLICATE_TIMEOUT = Duration.ofSeconds(3);
 
   private final String bootstrap;
   private final String query;
   private final EventSequence sequence;
-  private final long warmUpMs;
-  private final long startMs;
+  private final long timedStartMs;
   private final List<Histogram> windows;
   private final ResultDigest digest = new ResultDigest();
 
@@ -44,11 +48,11 @@ public final class Client {
     int timedSeconds = Integer.parseInt(args[5]);
     bootstrap = args[0];
     query = args[1];
+    long startMs = Long.parseLong(args[6]);
     sequence =
         new EventSequence(
-            Long.parseLong(args[2]), Integer.parseInt(args[3]), warmUpSeconds + timedSeconds);
-    warmUpMs = warmUpSeconds * 1_000L;
-    startMs = Long.parseLong(args[6]);
+            Long.parseLong(args[2]), Integer.parseInt(args[3]), startMs, warmUpSeconds + timedSeconds);
+    timedStartMs = startMs + warmUpSeconds * 1_000L;
     windows =
         Stream.generate(() -> new Histogram(3))
             .limit(Math.ceilDiv(timedSeconds, WINDOW_SECONDS))
@@ -93,11 +97,11 @@ public final class Client {
         new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer())) {
       for (long index = 0; index < sequence.getCount(); index++) {
         Event event = sequence.createEvent(index);
-        long lagMs = System.currentTimeMillis() - startMs - event.timeMs();
+        long lagMs = System.currentTimeMillis() - event.timeMs();
         if (lagMs < 0) {
           Thread.sleep(-lagMs);
         }
-        if (event.timeMs() >= warmUpMs) {
+        if (event.timeMs() >= timedStartMs) {
           maxLagMs = Math.max(maxLagMs, lagMs);
           timedCount++;
         }
@@ -105,12 +109,25 @@ public final class Client {
             producer.send(
                 new ProducerRecord<>(Event.TOPIC, Event.CODEC.toByteArray(event)), callback);
       }
+      sendTicks(producer, callback);
     }
     if (failure.get() != null) {
       throw new KafkaException("a send failed", failure.get());
     }
     System.out.printf(
         "generator: %d timed events, at most %d ms behind its schedule%n", timedCount, maxLagMs);
+  }
+
+  private static void sendTicks(KafkaProducer<byte[], byte[]> producer, Callback callback)
+      throws InterruptedException {
+    int partitionCount = producer.partitionsFor(Event.TOPIC).size();
+    for (long tick = 0; tick < CLOSING_TIME.dividedBy(TICK_INTERVAL); tick++) {
+      Thread.sleep(TICK_INTERVAL);
+      byte[] value = Event.CODEC.toByteArray(new Event.Tick(System.currentTimeMillis()));
+      for (int partition = 0; partition < partitionCount; partition++) {
+        var _ = producer.send(new ProducerRecord<>(Event.TOPIC, partition, null, value), callback);
+      }
+    }
   }
 
   /** Returns once the result is correct, and throws if it does not become or stay so. */
@@ -154,20 +171,17 @@ public final class Client {
       throw new IllegalStateException(
           "expected " + expected.get() + ", but received " + digest.getSummary());
     }
-    ResultDigest.Summary summary = digest.getSummary();
-    System.out.printf(
-        "verdict: CORRECT, %d rows, %d windows%n",
-        summary.rowCount(), summary.leadersByWindow().size());
+    System.out.printf("verdict: CORRECT, %d rows%n", digest.getSummary().rowCount());
   }
 
   private void pollRows(KafkaConsumer<byte[], byte[]> consumer) {
     var records = consumer.poll(POLL_TIMEOUT);
-    long nowMs = System.currentTimeMillis() - startMs;
+    long nowMs = System.currentTimeMillis();
     for (var record : records) {
       Row row = Row.CODEC.fromByteArray(record.value());
       digest.addRow(row);
-      if (row.timeMs() >= warmUpMs) {
-        int window = (int) ((row.timeMs() - warmUpMs) / 1_000 / WINDOW_SECONDS);
+      int window = (int) Math.floorDiv(row.timeMs() - timedStartMs, WINDOW_SECONDS * 1_000);
+      if (window >= 0 && window < windows.size()) {
         windows.get(window).recordValue(Math.max(0, nowMs - row.timeMs()));
       }
     }

@@ -12,7 +12,7 @@ import java.util.random.RandomGenerator;
  * bytes, three are auctions of 500, and 46 are bids of 100. Half of the bids go to one hot auction,
  * and three quarters of the auctions have one hot seller. Both change with every 100 new ids.
  */
-record EventSequence(long seed, int rate, int durationSeconds) {
+record EventSequence(long seed, int rate, long startMs, int durationSeconds) {
   private static final int GROUP_SIZE = 50;
   private static final int AUCTIONS_PER_GROUP = 3;
   private static final int IDS_PER_HOT_ID = 100;
@@ -30,7 +30,7 @@ record EventSequence(long seed, int rate, int durationSeconds) {
 
   Event createEvent(long index) {
     var random = new SplittableRandom(HashCommon.murmurHash3(seed + HashCommon.mix(index)));
-    long timeMs = index * 1_000 / rate;
+    long timeMs = startMs + index * 1_000 / rate;
     long group = index / GROUP_SIZE;
     long offset = index % GROUP_SIZE;
     if (offset == 0) {
@@ -49,6 +49,7 @@ record EventSequence(long seed, int rate, int durationSeconds) {
           group * AUCTIONS_PER_GROUP + offset - 1,
           person,
           random.nextInt(10, 15),
+          timeMs + 1 + random.nextLong(1 + 2 * getActiveDurationMs()),
           timeMs,
           createExtra(random, 485));
     }
@@ -56,6 +57,11 @@ record EventSequence(long seed, int rate, int durationSeconds) {
         chooseId(random, (group + 1) * AUCTIONS_PER_GROUP - 1, ACTIVE_AUCTION_COUNT, 0.5);
     return new Event.Bid(
         auction, person, random.nextLong(100, 100_000_000), timeMs, createExtra(random, 85));
+  }
+
+  /** Returns the time for which an auction gets bids, which is also its mean duration. */
+  private long getActiveDurationMs() {
+    return 1_000L * ACTIVE_AUCTION_COUNT * GROUP_SIZE / AUCTIONS_PER_GROUP / rate;
   }
 
   private static long chooseId(
