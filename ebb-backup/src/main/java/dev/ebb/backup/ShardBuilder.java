@@ -5,6 +5,7 @@ import dev.ebb.api.codec.Encoder;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.io.DiskFile;
 import dev.ebb.runtime.keyed.EntryResharder;
+import dev.ebb.runtime.keyed.StateExpiry;
 import dev.ebb.runtime.keyed.TaskState;
 import dev.ebb.state.RunFile;
 import dev.ebb.state.objects.DirectoryObjectStore;
@@ -41,6 +42,7 @@ final class ShardBuilder {
     var runs = new DirectoryObjectStore(directory);
     runs.initialize();
     store = new OfflineTaskStore(runs, List.of());
+    store.setDeadlineReader(StateExpiry.createDeadlineReader(tableNames));
     state = new TaskState(store, tableNames, Map.of());
     wakeups = new EntryResharder.WakeupWriter(state);
   }

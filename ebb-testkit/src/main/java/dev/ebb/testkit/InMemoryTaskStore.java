@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** A store on the heap, which can behave as if its content had to be fetched. */
 final class InMemoryTaskStore extends SynchronousTaskStore {
   private final Map<Bytes, byte[]> entries = new HashMap<>();
-  private DeadlineReader deadlineReader = (_, _, _, _, _) -> DeadlineReader.NEVER;
+  private DeadlineReader deadlineReader = DeadlineReader.NONE;
   private long expiryTime;
 
   /** Null while all keys count as cached. */

@@ -7,7 +7,7 @@ import dev.ebb.state.KeyBatch;
  * Predicts that a key next reads the entry of a table that it read last, by a link in its row. This
  * lets a batch wait for memory once without hints from the pipeline. It affects only speed.
  */
-final class AccessHistory {
+public final class AccessHistory {
   /** A smaller batch has too few waits to overlap. */
   static final int MIN_KEY_COUNT = 8;
 
@@ -31,7 +31,7 @@ final class AccessHistory {
   }
 
   /** Announces that the current key reads {@code storeKey} at {@code valueOffset}. */
-  void recordAccess(Encoder storeKey, int valueOffset) {
+  public void recordAccess(Encoder storeKey, int valueOffset) {
     if (batchNumber != keys.getBatchNumber()) {
       beginBatch();
     }

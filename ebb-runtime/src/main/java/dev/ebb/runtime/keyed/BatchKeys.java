@@ -158,7 +158,7 @@ public final class BatchKeys {
   }
 
   /** Starts a store key in the current key's part of {@code table}. */
-  Encoder beginKey(int table) {
+  public Encoder beginKey(int table) {
     Encoder key = state.beginKey(table);
     appendCurrentKey(key);
     return key;
@@ -169,11 +169,11 @@ public final class BatchKeys {
   }
 
   /** Appends the current key in the form that {@link #decodeWakeupKey} reads. */
-  void appendWakeupKey(Encoder wakeup) {
+  public void appendWakeupKey(Encoder wakeup) {
     wakeupCodec.encode(getCurrent(), wakeup);
   }
 
-  Object decodeWakeupKey(Decoder wakeup) {
+  public Object decodeWakeupKey(Decoder wakeup) {
     return wakeupCodec.decode(wakeup);
   }
 
@@ -189,7 +189,7 @@ public final class BatchKeys {
     return batchNumber;
   }
 
-  AccessHistory openHistory(int table) {
+  public AccessHistory openHistory(int table) {
     return historiesByTable.computeIfAbsent(table, _ -> new AccessHistory(this, rowBatch));
   }
 

@@ -8,6 +8,7 @@ import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.api.codec.Schema;
 import dev.ebb.api.state.BlobState;
+import dev.ebb.runtime.keyed.compat.StateUpgrade;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -76,7 +77,7 @@ public final class EncodedState {
   }
 
   public IndexedMap<Bytes, Bytes> openMap(String tableName) {
-    return new SlottedMap<>(openTable(tableName), REMAINING_BYTES, REMAINING_BYTES);
+    return StateUpgrade.openSlottedMap(openTable(tableName));
   }
 
   public StoredList<Bytes> openList(String tableName) {

@@ -186,8 +186,8 @@ public final class EntryResharder {
           chunk.array(),
           chunk.offset() + keyStart,
           chunk.length() - decoder.getRemaining() - keyStart);
-      if (QueuedExpiry.isExpiryQueue(queueName)) {
-        QueuedExpiry.copyWakeupEntry(decoder, encoded, newTableNumbers);
+      if (StateUpgrade.isDeadlineQueue(queueName)) {
+        StateUpgrade.copyDeadlineWakeup(decoder, encoded, newTableNumbers);
       } else {
         StageTimers.OVERFLOW_TIME_CODEC.encode(
             StageTimers.OVERFLOW_TIME_CODEC.decode(decoder), encoded);

@@ -2,7 +2,6 @@ package dev.ebb.runtime.keyed;
 
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.api.state.BlobState;
-import java.util.Objects;
 
 /**
  * Blobs that have had a time to live. Those with a deadline are in {@code expiring}, where it
@@ -26,10 +25,7 @@ record ExpiringBlobs<M>(StoredBlobs<M> expiring, Ttl ttl, LazyHandle<BlobState<M
 
   @Override
   public int read(M name, int offset, byte[] target, int length) {
-    Objects.checkFromIndexSize(0, length, target.length);
-    if (offset < 0) {
-      throw new IllegalArgumentException("offset must not be negative, but is " + offset);
-    }
+    StoredBlobs.checkRange(offset, target, length);
     if (readDeadline(name) != Deadlines.NEVER) {
       int entryOffset = (int) Math.min((long) offset + Deadlines.BYTES, Integer.MAX_VALUE);
       return expiring.read(name, entryOffset, target, length) - Deadlines.BYTES;

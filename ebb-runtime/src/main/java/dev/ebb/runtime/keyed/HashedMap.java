@@ -185,7 +185,7 @@ final class HashedMap<M, V> implements IterableMap<M, V>, Prefetchable {
 
   @Override
   public void prefetch() {
-    table.select().addPrefetch(0);
+    table.prefetchOwnEntry();
   }
 
   /** Hints at the bucket of {@code mapKey}, for which it reads the header. */

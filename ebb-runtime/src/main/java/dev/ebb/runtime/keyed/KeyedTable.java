@@ -10,33 +10,41 @@ import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A table whose entries each belong to a key of the stream. */
-record KeyedTable(TaskState state, int table, BatchKeys keys, AccessHistory history) {
+public record KeyedTable(TaskState state, int table, BatchKeys keys, AccessHistory history) {
   /** A call that has read fewer elements is cheap to repeat. */
   private static final int MIN_ELEMENT_READS_FOR_WINDOW = 16;
 
-  KeyedTable(TaskState state, int table, BatchKeys keys) {
+  /** A hint loads an entry's start in any case, and two further lines from its offset on. */
+  private static final int PREFETCHED_VALUE_OFFSET = 64;
+
+  public KeyedTable(TaskState state, int table, BatchKeys keys) {
     this(state, table, keys, keys.openHistory(table));
   }
 
   /** Selects the entry that is named by the current key alone. */
-  TaskState select() {
+  public TaskState select() {
     keys.beginKey(table);
     return state;
   }
 
+  /** Hints at that entry, which may span a few cache lines. */
+  void prefetchOwnEntry() {
+    select().addPrefetch(PREFETCHED_VALUE_OFFSET);
+  }
+
   /** Selects one of the current key's entries. Each {@code section} has its own names. */
-  <N> TaskState select(int section, Codec<N> nameCodec, N name) {
+  public <N> TaskState select(int section, Codec<N> nameCodec, N name) {
     encodeKey(section, nameCodec, name);
     return state;
   }
 
   /** Like {@link #select(int, Codec, Object)}, and has the key's next batch prefetch the entry. */
-  <N> TaskState selectAndRecord(int section, Codec<N> nameCodec, N name, int valueOffset) {
+  public <N> TaskState selectAndRecord(int section, Codec<N> nameCodec, N name, int valueOffset) {
     history.recordAccess(encodeKey(section, nameCodec, name), valueOffset);
     return state;
   }
 
-  void countElementRead() {
+  public void countElementRead() {
     keys.countElementRead(table);
   }
 
@@ -45,18 +53,18 @@ record KeyedTable(TaskState state, int table, BatchKeys keys, AccessHistory hist
    * restarts the call, so the window grows with the reads that the restart repeats. That keeps the
    * time of a loop over a collection linear.
    */
-  long getReadWindow() {
+  public long getReadWindow() {
     int readCount = keys.getElementReadCount(table);
     return readCount < MIN_ELEMENT_READS_FOR_WINDOW ? 0 : 2L * readCount;
   }
 
   /** After {@code miss}, has the entries of {@code section} with the given numbers loaded too. */
-  void requestEntries(StateUnavailableException miss, int section, long[] numbers) {
+  public void requestEntries(StateUnavailableException miss, int section, long[] numbers) {
     requestEntries(miss, section, numbers, null);
   }
 
   /** Also loads the entries of {@code referencedSection} that their values name. */
-  void requestEntries(
+  public void requestEntries(
       StateUnavailableException miss,
       int section,
       long[] numbers,
@@ -70,7 +78,7 @@ record KeyedTable(TaskState state, int table, BatchKeys keys, AccessHistory hist
         referencedSection);
   }
 
-  void requestEntries(
+  public void requestEntries(
       StateUnavailableException miss,
       int section,
       int nameCount,

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -183,6 +184,15 @@ public final class StageTimers {
     flushBuffer();
     int maxChunkCount = ReplayRules.SMALL_TIMER_BATCHES.isActive() ? 1 : MAX_BATCH_CHUNKS;
     return decodeWakeups(queue.takeDueChunks(nowMs, maxChunkCount));
+  }
+
+  /** Hints at where the keys of a batch of records, by {@code keyIndexes}, will add timers. */
+  public void prefetchAdditions(int recordCount, IntUnaryOperator keyIndexes) {
+    long timeMs = pages.predictTimeMs(recordCount);
+    for (int index = 0; index < recordCount && timeMs != Long.MAX_VALUE; index++) {
+      keys.select(keyIndexes.applyAsInt(index));
+      pages.prefetchPage(timeMs);
+    }
   }
 
   /** Hints at what {@link #takeTimer} reads besides the row. The wakeup's key must be current. */

@@ -4,6 +4,7 @@ import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
+import dev.ebb.runtime.keyed.compat.StateUpgrade;
 import dev.ebb.state.DeadlineReader;
 import java.time.Duration;
 import java.util.BitSet;
@@ -44,9 +45,9 @@ public final class StateExpiry {
   private final LongSupplier writeClock;
   private final ExpiryClock taskClock;
   private final ExpiryClock joinClock;
-  private final QueuedExpiry queued;
+  private final DeadlineQueue queued;
   private Set<String> joinNames = Set.of();
-  private boolean hasUnreportedTables = true;
+  private boolean reportsTables;
 
   /**
    * Creates the expiry of {@code state}.
@@ -60,10 +61,10 @@ public final class StateExpiry {
     this.writeClock = writeClock;
     taskClock = new ExpiryClock(state, "task", currentKeyHash);
     joinClock = new ExpiryClock(state, "join", currentKeyHash);
-    queued = new QueuedExpiry(state, keys, writeClock);
+    queued = StateUpgrade.openDeadlineQueue(state, keys, writeClock);
   }
 
-  public QueuedExpiry getQueued() {
+  public DeadlineQueue getQueued() {
     return queued;
   }
 
@@ -108,18 +109,18 @@ public final class StateExpiry {
   public void finishBlock() {
     taskClock.storeState();
     joinClock.storeState();
-    reportTables();
     state
         .getStore()
         .advanceExpiryTime(Math.min(taskClock.getCommonTimeMs(), joinClock.getCommonTimeMs()));
   }
 
-  /** Tells the store which entries have deadlines. Only the task's own executor may call it. */
+  /**
+   * Tells the store which tables have deadlines, now and whenever one is added. Only the task's own
+   * executor may call it.
+   */
   public void reportTables() {
-    if (hasUnreportedTables) {
-      hasUnreportedTables = false;
-      state.getStore().setDeadlineReader(createDeadlineReader(state.getTableNames()));
-    }
+    reportsTables = true;
+    state.getStore().setDeadlineReader(createDeadlineReader(state.getTableNames()));
   }
 
   /** Returns a time from which on the joins need the confirmations of their inputs. */
@@ -144,11 +145,16 @@ public final class StateExpiry {
   }
 
   int openTable(String tableName) {
-    hasUnreportedTables |= !getTable(tableName).exists();
-    return getTable(tableName).open();
+    boolean isNew = !getTable(tableName).exists();
+    int table = getTable(tableName).open();
+    if (isNew && reportsTables) {
+      reportTables();
+    }
+    return table;
   }
 
-  private static DeadlineReader createDeadlineReader(List<String> tableNames) {
+  /** Returns the reader for a store with the tables {@code tableNames}. */
+  public static DeadlineReader createDeadlineReader(List<String> tableNames) {
     var expiringTables = new BitSet();
     for (int table = 0; table < tableNames.size(); table++) {
       expiringTables.set(table, tableNames.get(table).startsWith(TABLE_PREFIX));

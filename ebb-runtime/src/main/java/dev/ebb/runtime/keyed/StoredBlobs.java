@@ -5,7 +5,7 @@ import dev.ebb.api.state.BlobState;
 import java.util.Objects;
 
 /** Byte arrays, each in one entry. */
-record StoredBlobs<M>(KeyedTable table, Codec<M> nameCodec) implements BlobState<M> {
+public record StoredBlobs<M>(KeyedTable table, Codec<M> nameCodec) implements BlobState<M> {
   @Override
   public void put(M name, byte[] content) {
     select(name).putRaw(content, content.length);
@@ -14,10 +14,7 @@ record StoredBlobs<M>(KeyedTable table, Codec<M> nameCodec) implements BlobState
 
   @Override
   public int read(M name, int offset, byte[] target, int length) {
-    Objects.checkFromIndexSize(0, length, target.length);
-    if (offset < 0) {
-      throw new IllegalArgumentException("offset must not be negative, but is " + offset);
-    }
+    checkRange(offset, target, length);
     return table.selectAndRecord(0, nameCodec, name, offset).read(offset, target, length);
   }
 
@@ -33,5 +30,12 @@ record StoredBlobs<M>(KeyedTable table, Codec<M> nameCodec) implements BlobState
 
   TaskState select(M name) {
     return table.select(0, nameCodec, name);
+  }
+
+  static void checkRange(int offset, byte[] target, int length) {
+    Objects.checkFromIndexSize(0, length, target.length);
+    if (offset < 0) {
+      throw new IllegalArgumentException("offset must not be negative, but is " + offset);
+    }
   }
 }

@@ -50,7 +50,7 @@ public final class StoredList<V> implements ListState<V>, Prefetchable {
   private final Encoder chunk = new Encoder();
   private final Decoder decoder = Decoder.createCopying();
 
-  StoredList(KeyedTable table, Codec<V> codec, @Nullable Ttl ttl) {
+  public StoredList(KeyedTable table, Codec<V> codec, @Nullable Ttl ttl) {
     this.table = table;
     this.codec = codec;
     this.ttl = ttl;
@@ -129,7 +129,7 @@ public final class StoredList<V> implements ListState<V>, Prefetchable {
 
   @Override
   public void prefetch() {
-    table.select().addPrefetch(0);
+    table.prefetchOwnEntry();
   }
 
   /** Returns the position of the first element. */

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * The column and the table are each created by their first write, so a state whose values are all
  * of one kind never looks for the other, and large values can be written without a read.
  */
-class StoredValue<V> implements ValueState<V>, Prefetchable {
+public class StoredValue<V> implements ValueState<V>, Prefetchable {
   private static final ClassCopies<?> TAGGED_VALUES =
       new ClassCopies<>(MethodHandles.lookup(), StoredValue.class, TaggedValueTemplate.class);
 
@@ -30,7 +30,7 @@ class StoredValue<V> implements ValueState<V>, Prefetchable {
   private int foundCell;
 
   /** {@code prefix} is empty for a user's value, and separates the engine's values from those. */
-  StoredValue(
+  public StoredValue(
       TaskState state,
       BatchKeys keys,
       String prefix,
@@ -117,7 +117,7 @@ class StoredValue<V> implements ValueState<V>, Prefetchable {
     removeOwnEntry();
   }
 
-  boolean isSet() {
+  public boolean isSet() {
     return findCell() != ValueRows.NO_CELL || (table.exists() && selectOwnEntry().getRaw() != null);
   }
 

@@ -36,7 +36,7 @@ public final class TaskState {
       return number >= 0;
     }
 
-    int getNumber() {
+    public int getNumber() {
       return number;
     }
 

@@ -14,6 +14,8 @@ final class TimerPages {
 
   private final LazyHandle<KeyedTable> table;
   private final Encoder page = new Encoder();
+  private final UseRate additions = new UseRate();
+  private long earliestAddedMs = Long.MAX_VALUE;
 
   TimerPages(TaskState state, String stageName, BatchKeys keys) {
     TaskState.Table pages = state.getTable(TABLE_PREFIX + stageName);
@@ -27,9 +29,9 @@ final class TimerPages {
 
   /** Returns false if the time is present. */
   boolean addTime(long timeMs) {
-    // A key's next timer is probably in the same page.
-    TaskState selected =
-        readPage(table.open().selectAndRecord(0, Codecs.LONG, timeMs >> PAGE_BITS, 0));
+    additions.addUse();
+    earliestAddedMs = Math.min(earliestAddedMs, timeMs);
+    TaskState selected = readPage(selectPage(timeMs));
     int index = ~findOffset(timeMs);
     if (index < 0) {
       return false;
@@ -60,6 +62,17 @@ final class TimerPages {
       selected.putRaw(offsets, newSize);
     }
     return true;
+  }
+
+  /**
+   * Starts a batch of records. Returns a time near which their keys will probably add timers, as
+   * those of the previous batch have, or else the largest long.
+   */
+  long predictTimeMs(int keyCount) {
+    long predictedMs = additions.isFrequent() ? earliestAddedMs : Long.MAX_VALUE;
+    additions.addKeys(keyCount);
+    earliestAddedMs = Long.MAX_VALUE;
+    return predictedMs;
   }
 
   void prefetchPage(long timeMs) {

@@ -14,6 +14,8 @@ import java.util.List;
  * queue together saves a read and a write for each.
  */
 final class WakeupBuffer {
+  private static final int MAX_RETAINED_BYTES = 64 << 10;
+
   private final BatchKeys keys;
   private final LongArrayList dueTimesMs = new LongArrayList();
   private final IntArrayList offsets = IntArrayList.of(0);
@@ -59,7 +61,7 @@ final class WakeupBuffer {
     }
     keys.commit();
     truncate(0);
-    if (content.getArray().length > (64 << 10)) {
+    if (content.getArray().length > MAX_RETAINED_BYTES) {
       content = new Encoder();
       dueTimesMs.trim();
       offsets.trim();

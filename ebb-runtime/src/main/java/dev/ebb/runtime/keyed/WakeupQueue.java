@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * The times at which a stage must look at a key's timers. Each millisecond has a bucket, whose
  * wakeups are packed into chunks, so a wakeup needs no entry of its own. None is ever deleted.
  */
-final class WakeupQueue {
+public final class WakeupQueue {
   private static final int CHUNK_BYTES = 256;
 
   /** The bucket's full chunks are entries of their own, and {@code tail} follows them. */
@@ -23,7 +23,7 @@ final class WakeupQueue {
   private record ChunkName(long dueTimeMs, int index) {}
 
   /** Some of the wakeups that are due at one time, in the order in which they were added. */
-  record Chunk(long dueTimeMs, Bytes wakeups) {}
+  public record Chunk(long dueTimeMs, Bytes wakeups) {}
 
   private static final Codec<Bucket> BUCKET_CODEC = Codecs.ofRecord(Bucket.class);
   private static final Codec<ChunkName> NAME_CODEC = Codecs.ofRecord(ChunkName.class);
@@ -38,7 +38,7 @@ final class WakeupQueue {
   /** No wakeup is due earlier. A rollback leaves it too low, which is harmless. */
   private long earliestDueTimeMs = 0;
 
-  WakeupQueue(TaskState state, String stageName) {
+  public WakeupQueue(TaskState state, String stageName) {
     this.state = state;
     bucketTable = state.openTable("timer-buckets/" + stageName);
     chunkTable = state.openTable("timer-chunks/" + stageName);
@@ -46,11 +46,11 @@ final class WakeupQueue {
   }
 
   /** Returns whether a queue named {@code stageName} has ever been created in {@code state}. */
-  static boolean hasTables(TaskState state, String stageName) {
+  public static boolean hasTables(TaskState state, String stageName) {
     return state.getTable("timer-times/" + stageName).exists();
   }
 
-  long getEarliestDueTimeMs() {
+  public long getEarliestDueTimeMs() {
     return earliestDueTimeMs;
   }
 
@@ -60,7 +60,7 @@ final class WakeupQueue {
     return earliestDueTimeMs;
   }
 
-  void add(long dueTimeMs, Encoder wakeup) {
+  public void add(long dueTimeMs, Encoder wakeup) {
     addAll(dueTimeMs, List.of(wakeup.asBytes()));
   }
 
@@ -94,7 +94,7 @@ final class WakeupQueue {
   /**
    * Removes and joins the first chunks of one time, if that is due. It must begin a transaction.
    */
-  @Nullable Chunk takeDueChunks(long nowMs, int maxChunkCount) {
+  public @Nullable Chunk takeDueChunks(long nowMs, int maxChunkCount) {
     if (earliestDueTimeMs <= nowMs) {
       earliestDueTimeMs = dueTimes.findFirst(earliestDueTimeMs);
     }

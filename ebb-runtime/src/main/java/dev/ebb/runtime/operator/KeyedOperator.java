@@ -98,6 +98,7 @@ sealed class KeyedOperator extends Operator implements KeyedContext<Object, Obje
   @Override
   void prepareBatch(RecordBatch batch) {
     try {
+      timers.prefetchAdditions(batch.size(), batch::getKeyIndex);
       boolean hasOwnEntries = state.selectOwnEntries(batch.size());
       for (int index = 0; index < batch.size() && (hasHints || hasOwnEntries); index++) {
         keys.select(batch.getKeyIndex(index));

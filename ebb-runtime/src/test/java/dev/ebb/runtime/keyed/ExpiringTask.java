@@ -99,13 +99,14 @@ final class ExpiringTask {
   private void openStage() {
     keys = new BatchKeys(state, new CanonicalKeys(state, (Codec<Object>) (Codec<?>) Codecs.STRING));
     expiry = new StateExpiry(state, keys, () -> timeMs, () -> 0);
+    expiry.reportTables();
     expiry.loadState();
     stage = new StageState(state, "stage", keys, expiry);
   }
 
   private static final class Store extends SynchronousTaskStore {
     private final Map<Bytes, byte[]> entries = new HashMap<>();
-    private DeadlineReader reader = (_, _, _, _, _) -> DeadlineReader.NEVER;
+    private DeadlineReader reader = DeadlineReader.NONE;
     private long expiryTime;
     private long accessCount;
 

@@ -10,6 +10,7 @@ import dev.ebb.api.state.BlobState;
 import dev.ebb.api.state.ListState;
 import dev.ebb.api.state.MapState;
 import dev.ebb.api.state.ValueState;
+import dev.ebb.runtime.keyed.compat.QueuedExpiry;
 import dev.ebb.runtime.keyed.compat.StateUpgrade;
 import dev.ebb.state.PrefixScan;
 import dev.ebb.state.StateUnavailableException;

@@ -5,7 +5,7 @@ import dev.ebb.state.format.EntryCursor;
 
 /** Which entries a task treats as absent from some block on: those due by {@code time}. */
 record Expiry(DeadlineReader reader, long time) {
-  static final Expiry NONE = new Expiry((_, _, _, _, _) -> DeadlineReader.NEVER, Long.MIN_VALUE);
+  static final Expiry NONE = new Expiry(DeadlineReader.NONE, Long.MIN_VALUE);
 
   Expiry withReader(DeadlineReader newReader) {
     return new Expiry(newReader, time);
@@ -16,13 +16,6 @@ record Expiry(DeadlineReader reader, long time) {
   }
 
   long getDeadline(EntryCursor entry) {
-    return entry.getValueLength() == EntryCursor.TOMBSTONE
-        ? DeadlineReader.NEVER
-        : reader.getDeadline(
-            entry.getArray(),
-            entry.getKeyOffset(),
-            entry.getKeyLength(),
-            entry.getValueOffset(),
-            entry.getValueLength());
+    return reader.getDeadline(entry);
   }
 }

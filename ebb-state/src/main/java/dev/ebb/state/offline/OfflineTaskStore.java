@@ -4,6 +4,7 @@ import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.cluster.io.DiskFile;
 import dev.ebb.cluster.io.ObjectStore;
+import dev.ebb.state.DeadlineReader;
 import dev.ebb.state.RunFile;
 import dev.ebb.state.engine.StoredRun;
 import dev.ebb.state.format.EntryCursor;
@@ -41,6 +42,7 @@ public final class OfflineTaskStore extends SynchronousTaskStore {
   private final Map<HashedKey, Optional<byte[]>> changes = new HashMap<>();
   private final Map<String, ObjectStore> storesBySpilledRun = new HashMap<>();
   private long changeBytes;
+  private DeadlineReader deadlineReader = DeadlineReader.NONE;
 
   /** Opens {@code files} in {@code store}, oldest first. */
   public OfflineTaskStore(ObjectStore store, List<RunFile> files) {
@@ -97,7 +99,7 @@ public final class OfflineTaskStore extends SynchronousTaskStore {
       change.getValue().ifPresent(value -> encoded.writeRaw(value, 0, value.length));
       cursor.reset(encoded.getArray(), 0, encoded.getSize());
       cursor.advance();
-      writer.add(change.getKey().hash(), cursor);
+      writer.add(change.getKey().hash(), cursor, deadlineReader.getDeadline(cursor));
     }
     RunIndex index = writer.finish();
     Bytes encodedIndex = index.encode();
@@ -113,6 +115,12 @@ public final class OfflineTaskStore extends SynchronousTaskStore {
   public void spillChanges(ObjectStore scratch, String name, DiskFile file) throws IOException {
     flushChanges(name, file);
     storesBySpilledRun.put(name, scratch);
+  }
+
+  /** It drops nothing, but its runs tell a later store when a merge would. */
+  @Override
+  public void setDeadlineReader(DeadlineReader reader) {
+    deadlineReader = reader;
   }
 
   /** Frees the indexes of the runs, until the next read. */

@@ -4,7 +4,7 @@ import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
-import dev.ebb.runtime.keyed.QueuedExpiry;
+import dev.ebb.runtime.keyed.DeadlineQueue;
 import dev.ebb.runtime.keyed.TaskState;
 import dev.ebb.state.PrefixScan;
 import java.util.ArrayDeque;
@@ -43,7 +43,7 @@ final class ExpiryRepair {
   }
 
   /** Takes a short step in a transaction of its own. */
-  void runStep(QueuedExpiry expiry) {
+  void runStep(DeadlineQueue expiry) {
     if (scan != null && !scan.isFinished()) {
       scan.runStep(deadline -> restoreWakeup(deadline, expiry));
     } else if (!tableNames.isEmpty()) {
@@ -54,7 +54,7 @@ final class ExpiryRepair {
     }
   }
 
-  private boolean restoreWakeup(PrefixScan.Entry deadline, QueuedExpiry expiry) {
+  private boolean restoreWakeup(PrefixScan.Entry deadline, DeadlineQueue expiry) {
     var decoder = new Decoder(deadline.key());
     int table = (int) decoder.readVarLong();
     Bytes key = TableScan.readEncoding(decoder, keyCodec::decode);

@@ -2,7 +2,6 @@ package dev.ebb.runtime.keyed.compat;
 
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Encoder;
-import dev.ebb.runtime.keyed.QueuedExpiry;
 import dev.ebb.runtime.keyed.StateExpiry;
 import dev.ebb.runtime.keyed.TaskState;
 import java.util.OptionalInt;

@@ -7,10 +7,10 @@ import dev.ebb.api.codec.Encoder;
 import dev.ebb.api.codec.Schema;
 import dev.ebb.api.state.BlobState;
 import dev.ebb.cluster.metadata.Layout;
+import dev.ebb.runtime.keyed.DeadlineQueue;
 import dev.ebb.runtime.keyed.EncodedState;
 import dev.ebb.runtime.keyed.IndexedMap;
 import dev.ebb.runtime.keyed.KeyTimers;
-import dev.ebb.runtime.keyed.QueuedExpiry;
 import dev.ebb.runtime.keyed.StateExpiry;
 import dev.ebb.runtime.keyed.StoredList;
 import dev.ebb.runtime.keyed.TaskState;
@@ -30,7 +30,7 @@ final class KeyMove {
       TaskState state,
       EncodedState source,
       EncodedState target,
-      QueuedExpiry expiry,
+      DeadlineQueue expiry,
       KeyConflicts conflicts,
       String legacyTable,
       @Nullable KeyConverter<?> names,

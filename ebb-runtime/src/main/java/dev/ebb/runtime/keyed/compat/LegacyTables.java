@@ -1,7 +1,6 @@
 package dev.ebb.runtime.keyed.compat;
 
 import dev.ebb.api.compat.LegacyForm;
-import dev.ebb.runtime.keyed.QueuedExpiry;
 import dev.ebb.runtime.keyed.TaskState;
 import dev.ebb.runtime.schema.Schemas;
 import java.util.Locale;

@@ -4,15 +4,21 @@ import dev.ebb.api.KeyType;
 import dev.ebb.api.Stage;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
+import dev.ebb.api.codec.Decoder;
+import dev.ebb.api.codec.Encoder;
 import dev.ebb.api.compat.LegacyForm;
 import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.cluster.metadata.Layout;
 import dev.ebb.runtime.graph.Edge;
 import dev.ebb.runtime.graph.Topology;
+import dev.ebb.runtime.keyed.BatchKeys;
 import dev.ebb.runtime.keyed.CanonicalKeys;
+import dev.ebb.runtime.keyed.DeadlineQueue;
+import dev.ebb.runtime.keyed.IndexedMap;
 import dev.ebb.runtime.keyed.KeyForm;
-import dev.ebb.runtime.keyed.QueuedExpiry;
+import dev.ebb.runtime.keyed.KeyedTable;
 import dev.ebb.runtime.keyed.StageTimers;
+import dev.ebb.runtime.keyed.StateExpiry;
 import dev.ebb.runtime.keyed.TaskState;
 import java.util.List;
 import java.util.Objects;
@@ -95,6 +101,26 @@ public final class StateUpgrade {
     return LegacyTables.hasStartedUpgrade(state)
         ? new UpgradedKeys(state, keyType.codec(), /* rewrite= */ null, () -> 0)
         : new LegacyKeys(state, LegacyCodec.bindCodec(keyType.codec()));
+  }
+
+  /** Returns the queue that a task has if it has written deadlines as earlier releases did. */
+  public static DeadlineQueue openDeadlineQueue(
+      TaskState state, BatchKeys keys, LongSupplier clock) {
+    return new QueuedExpiry(state, keys, clock);
+  }
+
+  public static boolean isDeadlineQueue(String queueName) {
+    return QueuedExpiry.isExpiryQueue(queueName);
+  }
+
+  /** Copies what follows the key in its wakeups, for a task whose tables have other numbers. */
+  public static void copyDeadlineWakeup(Decoder source, Encoder target, int[] tableNumbers) {
+    QueuedExpiry.copyWakeupEntry(source, target, tableNumbers);
+  }
+
+  /** Returns the stored bytes of a map in the form of earlier releases. */
+  public static IndexedMap<Bytes, Bytes> openSlottedMap(KeyedTable table) {
+    return new SlottedMap<>(table, StateExpiry.REMAINING_BYTES, StateExpiry.REMAINING_BYTES);
   }
 
   /** Returns whether a task with another share of the keys rebuilds the entries of a table. */
@@ -190,7 +216,7 @@ public final class StateUpgrade {
    *
    * @param expiry null if the chain is not keyed
    */
-  public boolean continueWork(@Nullable QueuedExpiry expiry, BooleanSupplier shouldYield) {
+  public boolean continueWork(@Nullable DeadlineQueue expiry, BooleanSupplier shouldYield) {
     if (variantScan != null && !variantScan.continueScan(shouldYield)) {
       return false;
     }
@@ -220,7 +246,7 @@ public final class StateUpgrade {
         : stages;
   }
 
-  private boolean runStep(QueuedExpiry expiry) {
+  private boolean runStep(DeadlineQueue expiry) {
     if (rewrite != null && rewrite.hasWork()) {
       rewrite.runStep(expiry);
     } else if (expiryRepair != null

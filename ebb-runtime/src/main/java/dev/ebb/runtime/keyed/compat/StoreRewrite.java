@@ -4,8 +4,8 @@ import dev.ebb.api.KeyType;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.runtime.keyed.BatchKeys;
+import dev.ebb.runtime.keyed.DeadlineQueue;
 import dev.ebb.runtime.keyed.EncodedState;
-import dev.ebb.runtime.keyed.QueuedExpiry;
 import dev.ebb.runtime.keyed.TaskState;
 import dev.ebb.state.StateUnavailableException;
 import java.util.ArrayDeque;
@@ -53,7 +53,7 @@ final class StoreRewrite {
   }
 
   /** Takes a short step. No call may be in progress, and no row of a key with a conflict loaded. */
-  void runStep(QueuedExpiry expiry) {
+  void runStep(DeadlineQueue expiry) {
     if (current == null) {
       String legacyTable = candidates.getFirst();
       if (canScan(legacyTable) && progress.needsScan(legacyTable)) {
@@ -161,7 +161,7 @@ final class StoreRewrite {
             || progress.isEmpty(LegacyTables.toLegacy(BatchKeys.ROW_TABLE)));
   }
 
-  private KeyMove.Context createContext(String legacyTable, QueuedExpiry expiry) {
+  private KeyMove.Context createContext(String legacyTable, DeadlineQueue expiry) {
     return new KeyMove.Context(
         state,
         new EncodedState(state, keyType.codec().getSchema()),

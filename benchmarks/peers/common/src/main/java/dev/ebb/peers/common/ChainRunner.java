@@ -107,7 +107,12 @@ public final class ChainRunner {
   }
 
   private Consumer<Object> createConsumer(Stage stage) {
-    var context = new StageContext(stage, cache, stage.usesEventTime() ? eventTimers : timers, plan.cachesEncodedRecords());
+    var context =
+        new StageContext(
+            stage,
+            cache,
+            stage.usesEventTime() ? eventTimers : timers,
+            plan.cachesEncodedRecords());
     for (ChainPlan.Edge edge : plan.getEdges(stage)) {
       context.addOutput(edge.input().tag(), connectEdge(edge));
     }

@@ -9,9 +9,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The timers of one clock of a chain's instance. A shard's are one entry of the store.
- */
+/** The timers of one clock of a chain's instance. A shard's are one entry of the store. */
 final class TimerQueue {
   record Timer(long timeMs, int stageIndex, long key, int shard) {}
 

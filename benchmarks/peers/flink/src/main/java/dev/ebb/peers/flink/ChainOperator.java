@@ -74,9 +74,7 @@ final class ChainOperator<T> extends AbstractStreamOperator<ChainOperator.TopicM
       backend.getKeyGroupRange().forEach(runner::restoreTimers);
     }
     long tickMs = ChainRunner.TICK_INTERVAL.toMillis();
-    var _ =
-        getProcessingTimeService()
-            .scheduleWithFixedDelay(_ -> advanceTime(), tickMs, tickMs);
+    var _ = getProcessingTimeService().scheduleWithFixedDelay(_ -> advanceTime(), tickMs, tickMs);
   }
 
   /** Saves Flink's selection of the key for each record, which only a cache miss needs. */

@@ -51,7 +51,10 @@ public final class Client {
     long startMs = Long.parseLong(args[6]);
     sequence =
         new EventSequence(
-            Long.parseLong(args[2]), Integer.parseInt(args[3]), startMs, warmUpSeconds + timedSeconds);
+            Long.parseLong(args[2]),
+            Integer.parseInt(args[3]),
+            startMs,
+            warmUpSeconds + timedSeconds);
     timedStartMs = startMs + warmUpSeconds * 1_000L;
     windows =
         Stream.generate(() -> new Histogram(3))

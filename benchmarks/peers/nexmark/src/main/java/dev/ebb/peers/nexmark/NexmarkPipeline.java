@@ -56,7 +56,9 @@ public final class NexmarkPipeline implements PipelineDefinition {
           case "q11" -> WindowQueries.countSessions(events);
           default ->
               throw new IllegalArgumentException(
-                  "parameter 'query' must be q1, q3, q4, q5, q7, q8 or q11, but is '" + query + "'");
+                  "parameter 'query' must be q1, q3, q4, q5, q7, q8 or q11, but is '"
+                      + query
+                      + "'");
         };
     rows.sinkTo(Row.TOPIC, Row::toMessage);
   }

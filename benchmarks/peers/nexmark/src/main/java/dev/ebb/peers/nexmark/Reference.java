@@ -79,7 +79,8 @@ record Reference(EventSequence sequence) {
                 Collectors.groupingBy(
                     bid -> bid.timeMs() / 2_000,
                     Collectors.groupingBy(Bid::auction, Collectors.counting())));
-    return LongStream.rangeClosed(Collections.min(countsByPane.keySet()), Collections.max(countsByPane.keySet()) + 4)
+    return LongStream.rangeClosed(
+            Collections.min(countsByPane.keySet()), Collections.max(countsByPane.keySet()) + 4)
         .mapToObj(
             window -> {
               var counts = new HashMap<Long, Long>();
@@ -104,7 +105,8 @@ record Reference(EventSequence sequence) {
         select(Auction.class)
             .collect(
                 Collectors.toMap(
-                    Auction::id, each -> new Terms(each.category(), each.timeMs(), each.expiryMs())));
+                    Auction::id,
+                    each -> new Terms(each.category(), each.timeMs(), each.expiryMs())));
     var pricesByAuction = new HashMap<Long, Long>();
     select(Bid.class)
         .forEach(
@@ -140,12 +142,14 @@ record Reference(EventSequence sequence) {
             .thenComparingLong(bid -> -bid.bidder());
     return select(Bid.class)
         .collect(
-            Collectors.toMap(bid -> getLastMs(bid.timeMs()), bid -> bid, BinaryOperator.maxBy(order)))
+            Collectors.toMap(
+                bid -> getLastMs(bid.timeMs()), bid -> bid, BinaryOperator.maxBy(order)))
         .values()
         .stream()
         .map(
             bid ->
-                new Row.HighestBid(bid.auction(), bid.bidder(), bid.price(), getLastMs(bid.timeMs())));
+                new Row.HighestBid(
+                    bid.auction(), bid.bidder(), bid.price(), getLastMs(bid.timeMs())));
   }
 
   /** The bids come in the order of their times. */

@@ -64,7 +64,8 @@ final class WindowQueries {
     Codec<HotItem> codec = Codecs.ofRecord(HotItem.class);
     Stream<HotItem> counts =
         countBids(events, Bid::auction, Windows.sliding(SIZE, SLIDE))
-            .map("items", count -> new HotItem(count.key(), count.value(), getLastMs(count)), codec);
+            .map(
+                "items", count -> new HotItem(count.key(), count.value(), getLastMs(count)), codec);
     return reduceWindows(counts, WindowQueries::selectHotter, codec);
   }
 
@@ -116,7 +117,8 @@ final class WindowQueries {
 
   /** Each partition's times ascend. */
   private static Stream<Event> trackTime(Stream<Event> events) {
-    return events.trackEventTime("time", Event::timeMs, Duration.ofMillis(1), Duration.ofMinutes(1));
+    return events.trackEventTime(
+        "time", Event::timeMs, Duration.ofMillis(1), Duration.ofMinutes(1));
   }
 
   private static <T> Stream<T> selectBids(

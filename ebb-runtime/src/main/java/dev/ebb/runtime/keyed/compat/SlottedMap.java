@@ -1,4 +1,4 @@
-package dev.ebb.runtime.keyed;
+package dev.ebb.runtime.keyed.compat;
 
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
@@ -6,6 +6,10 @@ import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.api.compat.ReplayRules;
+import dev.ebb.runtime.keyed.IndexedMap;
+import dev.ebb.runtime.keyed.KeyedTable;
+import dev.ebb.runtime.keyed.StateExpiry;
+import dev.ebb.runtime.keyed.TaskState;
 import dev.ebb.state.StateUnavailableException;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -16,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * A map of the first three releases: one entry per mapping, and a dense array of slots with the
  * keys.
  */
-final class SlottedMap<M, V> implements IndexedMap<M, V> {
+public final class SlottedMap<M, V> implements IndexedMap<M, V> {
   private static final int MAPPINGS = 0;
   private static final int SLOTS = 1;
 
@@ -32,7 +36,7 @@ final class SlottedMap<M, V> implements IndexedMap<M, V> {
   /** The slot of the mapping that was read last, near which a loop probably goes on. */
   private int recentSlot;
 
-  SlottedMap(KeyedTable table, Codec<M> keyCodec, Codec<V> valueCodec) {
+  public SlottedMap(KeyedTable table, Codec<M> keyCodec, Codec<V> valueCodec) {
     this.table = table;
     this.keyCodec = keyCodec;
     mappingCodec = createMappingCodec(valueCodec);

@@ -1,20 +1,26 @@
-package dev.ebb.runtime.keyed;
+package dev.ebb.runtime.keyed.compat;
 
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.state.BlobState;
 import dev.ebb.api.state.ListState;
 import dev.ebb.api.state.ValueState;
+import dev.ebb.runtime.keyed.DeadlineQueue;
+import dev.ebb.runtime.keyed.IndexedMap;
+import dev.ebb.runtime.keyed.StoredBlobs;
+import dev.ebb.runtime.keyed.StoredList;
+import dev.ebb.runtime.keyed.StoredValue;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Handles that give {@link QueuedExpiry} the deadlines of the entries that they write. */
-final class QueuedTtlStates {
+public final class QueuedTtlStates {
   private static final byte[] NO_NAME = {};
 
   private QueuedTtlStates() {}
 
-  record QueuedValue<V>(StoredValue<V> stored, QueuedExpiry.Writer ttl) implements ValueState<V> {
+  public record QueuedValue<V>(StoredValue<V> stored, DeadlineQueue.Writer ttl)
+      implements ValueState<V> {
     @Override
     public V get() {
       return stored.get();
@@ -31,7 +37,8 @@ final class QueuedTtlStates {
     }
   }
 
-  record QueuedMap<M, V>(SlottedMap<M, V> stored, Codec<M> keyCodec, QueuedExpiry.Writer ttl)
+  public record QueuedMap<M, V>(
+      SlottedMap<M, V> stored, Codec<M> keyCodec, DeadlineQueue.Writer ttl)
       implements IndexedMap<M, V> {
     @Override
     public @Nullable V get(M mapKey) {
@@ -77,7 +84,8 @@ final class QueuedTtlStates {
     }
   }
 
-  record QueuedList<V>(StoredList<V> stored, QueuedExpiry.Writer ttl) implements ListState<V> {
+  public record QueuedList<V>(StoredList<V> stored, DeadlineQueue.Writer ttl)
+      implements ListState<V> {
     @Override
     public void add(V element) {
       ttl.writeEntry(
@@ -110,7 +118,8 @@ final class QueuedTtlStates {
     }
   }
 
-  record QueuedBlobs<M>(StoredBlobs<M> stored, QueuedExpiry.Writer ttl) implements BlobState<M> {
+  public record QueuedBlobs<M>(StoredBlobs<M> stored, DeadlineQueue.Writer ttl)
+      implements BlobState<M> {
     @Override
     public void put(M name, byte[] content) {
       ttl.writeEntry(

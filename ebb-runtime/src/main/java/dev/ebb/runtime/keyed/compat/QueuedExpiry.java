@@ -1,4 +1,4 @@
-package dev.ebb.runtime.keyed;
+package dev.ebb.runtime.keyed.compat;
 
 import static dev.ebb.runtime.keyed.StateExpiry.REMAINING_BYTES;
 
@@ -9,6 +9,16 @@ import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.DecodingException;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.api.compat.ReplayRules;
+import dev.ebb.runtime.keyed.AccessHistory;
+import dev.ebb.runtime.keyed.BatchKeys;
+import dev.ebb.runtime.keyed.DeadlineQueue;
+import dev.ebb.runtime.keyed.KeyForm;
+import dev.ebb.runtime.keyed.KeyedTable;
+import dev.ebb.runtime.keyed.StoredBlobs;
+import dev.ebb.runtime.keyed.StoredList;
+import dev.ebb.runtime.keyed.StoredValue;
+import dev.ebb.runtime.keyed.TaskState;
+import dev.ebb.runtime.keyed.WakeupQueue;
 import dev.ebb.state.StateUnavailableException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -17,7 +27,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -30,21 +39,7 @@ import org.jspecify.annotations.Nullable;
  * write moves only the deadline. The records of joins have a queue of their own, which follows the
  * time that their inputs have confirmed.
  */
-public final class QueuedExpiry {
-  /** The kinds of state. The names are stored. */
-  enum Kind {
-    VALUE,
-    MAP,
-    LIST,
-    BLOB
-  }
-
-  /** Keeps the deadlines of one state's entries. */
-  interface Writer {
-    /** Runs {@code write}, which sets the current key's entry {@code encodedName}. */
-    void writeEntry(byte[] encodedName, BooleanSupplier isPresent, Runnable write);
-  }
-
+public final class QueuedExpiry implements DeadlineQueue {
   /** Restarts an entry's time to live at each write. */
   private final class ActiveTtl implements Writer {
     private final int deadlineTable;
@@ -73,7 +68,7 @@ public final class QueuedExpiry {
 
   private record Entry(int deadlineTable, Bytes encodedName) {}
 
-  static final String QUEUE_NAME = "/ttl"; // No stage's name has a slash.
+  public static final String QUEUE_NAME = "/ttl"; // No stage's name has a slash.
   private static final String JOIN_QUEUE_NAME = "/join-ttl";
   public static final String TABLE_PREFIX = "ttl/";
 
@@ -112,11 +107,7 @@ public final class QueuedExpiry {
     }
   }
 
-  /**
-   * Adds a wakeup for the entry {@code encodedName} of the key that {@code wakeupKey} encodes, no
-   * later than its deadline. A second one is harmless. A table of deadlines must have existed at
-   * this object's creation.
-   */
+  @Override
   public void restoreWakeup(
       int deadlineTable, Bytes wakeupKey, Bytes encodedName, long deadlineMs) {
     wakeup.clear();
@@ -126,30 +117,27 @@ public final class QueuedExpiry {
         .add(deadlineMs - deadlineMs % RESTORED_WAKEUP_INTERVAL_MS, wakeup);
   }
 
-  /** Names the stages whose entries only {@link #deleteJoinEntries} deletes. */
+  @Override
   public void setJoinNames(List<String> stageNames) {
     joinTablePrefixes = stageNames.stream().map(name -> getTablePrefix(Kind.LIST, name)).toList();
   }
 
-  /** Returns a time before which no record of a join expires. */
+  @Override
   public long getJoinWakeupTimeMs() {
     return joinQueue == null ? Long.MAX_VALUE : joinQueue.getEarliestDueTimeMs();
   }
 
-  /** Returns a time before which nothing else expires. */
+  @Override
   public long getWakeupTimeMs() {
     return queue == null ? Long.MAX_VALUE : queue.getEarliestDueTimeMs();
   }
 
-  /**
-   * Handles a few wakeups that are due at {@code timeMs} in a transaction of its own, and returns
-   * false if there were none. Call it only when no record is in the chain.
-   */
+  @Override
   public boolean deleteExpiredEntries(long timeMs) {
     return handleDueChunk(/* isJoinQueue= */ false, timeMs);
   }
 
-  /** Like {@link #deleteExpiredEntries}, for the records of joins. */
+  @Override
   public boolean deleteJoinEntries(long confirmedTimeMs) {
     return handleDueChunk(/* isJoinQueue= */ true, confirmedTimeMs);
   }
@@ -208,25 +196,18 @@ public final class QueuedExpiry {
     ENTRY_CODEC.encode(new Entry(deadlineTable, encodedName), target);
   }
 
-  Writer openTtl(
-      Kind kind,
-      String stageName,
-      String stateName,
-      Duration ttl,
-      IntFunction<AccessHistory> historiesByTable) {
+  @Override
+  public Writer openTtl(Kind kind, String stageName, String stateName, Duration ttl) {
     if (queue == null) {
       queue = new WakeupQueue(state, QUEUE_NAME);
       state.openTable(REPAIRED_TABLE);
     }
     int table = getDeadlineTable(kind, stageName, stateName).open();
-    return new ActiveTtl(table, ttl.toMillis(), historiesByTable.apply(table));
+    return new ActiveTtl(table, ttl.toMillis(), keys.openHistory(table));
   }
 
-  /**
-   * Returns null unless the state has had a time to live. A deadline outlives an entry that user
-   * code removes, and must not pass to a new entry of the same name.
-   */
-  @Nullable Writer findRemovedTtl(Kind kind, String stageName, String stateName) {
+  @Override
+  public @Nullable Writer findRemovedTtl(Kind kind, String stageName, String stateName) {
     TaskState.Table table = getDeadlineTable(kind, stageName, stateName);
     if (!table.exists()) {
       return null;
