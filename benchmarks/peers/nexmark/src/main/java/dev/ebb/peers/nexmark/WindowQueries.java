@@ -15,6 +15,7 @@ import dev.ebb.peers.nexmark.Row.HotItem;
 import java.time.Duration;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -38,8 +39,8 @@ final class WindowQueries {
 
   /** q4. */
   static Stream<Row> averageWinningPrices(Stream<Event> events) {
-    return trackTime(events)
-        .flatMap("select", WindowQueries::selectAuctionEvent, Event.CODEC)
+    return trackTime(events, event -> !(event instanceof Person))
+        .filter("select", event -> !(event instanceof Event.Tick))
         .keyBy(
             event -> event instanceof Bid bid ? bid.auction() : ((Auction) event).id(),
             KeyType.LONG)
@@ -87,7 +88,7 @@ final class WindowQueries {
   /** q8. */
   static Stream<Row> findNewSellers(Stream<Event> events) {
     Codec<Activity> codec = Codecs.ofRecord(Activity.class);
-    return trackTime(events)
+    return trackTime(events, event -> !(event instanceof Bid))
         .flatMap("select", WindowQueries::selectActivity, codec)
         .keyBy(Activity::person, KeyType.LONG)
         .window(TUMBLING, Activity::timeMs)
@@ -115,15 +116,23 @@ final class WindowQueries {
             Row.CODEC);
   }
 
-  /** Each partition's times ascend. */
-  private static Stream<Event> trackTime(Stream<Event> events) {
-    return events.trackEventTime(
-        "time", Event::timeMs, Duration.ofMillis(1), Duration.ofMinutes(1));
+  /** Drops what a query does not read first, so that Ebb logs less. A partition's times ascend. */
+  private static Stream<Event> trackTime(Stream<Event> events, Predicate<Event> isRead) {
+    return events
+        .<Event>flatMap(
+            "project",
+            (event, context) -> {
+              if (isRead.test(event) || event instanceof Event.Tick) {
+                context.emit(event.withoutExtra());
+              }
+            },
+            Event.CODEC)
+        .trackEventTime("time", Event::timeMs, Duration.ofMillis(1), Duration.ofMinutes(1));
   }
 
   private static <T> Stream<T> selectBids(
       Stream<Event> events, Function<Bid, T> projection, Codec<T> codec) {
-    return trackTime(events)
+    return trackTime(events, Bid.class::isInstance)
         .flatMap(
             "bids",
             (event, context) -> {
@@ -152,12 +161,6 @@ final class WindowQueries {
         .window(Windows.tumbling(SLIDE), Row::timeMs)
         .aggregate("reduce", row -> row, merger, codec)
         .map("rows", WindowResult::value, Row.CODEC);
-  }
-
-  private static void selectAuctionEvent(Event event, Context<Event> context) {
-    if (event instanceof Auction || event instanceof Bid) {
-      context.emit(event.withoutExtra());
-    }
   }
 
   private static void selectActivity(Event event, Context<Activity> context) {
