@@ -9,7 +9,10 @@
 #define MAX_EPOCH 4
 #define NONE 255
 
-mtype:Rule = { DELETE_AFTER_COMMIT, COLLECT_ONLY_EARLIER_EPOCHS, KEEP_INHERITED_RUNS, CANCEL_MERGE };
+mtype:Rule = {
+  DELETE_AFTER_COMMIT, COLLECT_ONLY_EARLIER_EPOCHS, KEEP_INHERITED_RUNS, CANCEL_MERGE,
+  COLLECT_BY_CAPTURE_EPOCH
+};
 
 hidden byte keepsNeededRuns;
 
@@ -25,10 +28,11 @@ byte epoch = 1;
 byte committedRuns;
 
 /* The owner's TaskStore, OwnedTask and TaskCheckpointer. */
-mtype:Phase = { ACTIVE, CHECKPOINTING, EXPORTING };
+mtype:Phase = { ACTIVE, CHECKPOINTING, COMMITTED };
 mtype:Phase phase = ACTIVE;
 byte storeRuns;
 byte capturedRuns;
+byte capturedEpoch;
 byte mergedRuns;
 byte mergeOutput = NONE;
 byte knownObjects;
@@ -57,11 +61,14 @@ inline changeOwner(inheritedRuns) {
   phase = ACTIVE;
   storeRuns = inheritedRuns;
   capturedRuns = 0;
+  capturedEpoch = 0;
   knownObjects = 0;
   collectedEpoch = 0;
   cancelMerge();
   checkRuns()
 }
+
+#define COLLECTION_EPOCH (APPLIES(COLLECT_BY_CAPTURE_EPOCH) -> capturedEpoch : epoch)
 
 /* TaskCheckpointer.collectGarbage, and CheckpointStore.deleteEarlierEpochs. */
 inline collectGarbage() {
@@ -69,13 +76,14 @@ inline collectGarbage() {
   knownObjects = capturedRuns;
   for (number : 0 .. createdCount - 1) {
     if
-    :: collectedEpoch < epoch && (epochsByRun[number] < epoch || !APPLIES(COLLECT_ONLY_EARLIER_EPOCHS)) &&
+    :: collectedEpoch < COLLECTION_EPOCH &&
+         (epochsByRun[number] < COLLECTION_EPOCH || !APPLIES(COLLECT_ONLY_EARLIER_EPOCHS)) &&
          !(CONTAINS(capturedRuns, number) && APPLIES(KEEP_INHERITED_RUNS)) ->
        deletableRuns = deletableRuns | SET_OF(number)
     :: else
     fi
   }
-  collectedEpoch = epoch
+  collectedEpoch = COLLECTION_EPOCH
 }
 
 active proctype Owner() {
@@ -83,19 +91,19 @@ end:
   do
   /* Flusher */
   :: d_step {
-       phase != EXPORTING && createdCount < RUN_COUNT;
+       createdCount < RUN_COUNT;
        storeRuns = storeRuns | SET_OF(createdCount);
        createRun()
      }
   /* Merger, which names its output when it starts. */
   :: d_step {
-       phase != EXPORTING && createdCount < RUN_COUNT && mergeOutput == NONE && storeRuns != 0;
+       createdCount < RUN_COUNT && mergeOutput == NONE && storeRuns != 0;
        mergedRuns = storeRuns;
        mergeOutput = createdCount;
        createRun()
      }
   :: d_step {
-       phase != EXPORTING && mergeOutput != NONE;
+       mergeOutput != NONE;
        storeRuns = (storeRuns & ~mergedRuns) | SET_OF(mergeOutput);
        cancelMerge();
        checkRuns()
@@ -105,37 +113,42 @@ end:
        phase == ACTIVE;
        phase = CHECKPOINTING;
        capturedRuns = storeRuns;
+       capturedEpoch = epoch;
        if
        :: !APPLIES(DELETE_AFTER_COMMIT) -> collectGarbage()
        :: else
        fi;
        checkRuns()
      }
-  /* TaskCheckpointer.commit */
+  /* CommitCheckpoint */
   :: d_step {
-       phase == CHECKPOINTING;
-       phase = ACTIVE;
+       phase == CHECKPOINTING && capturedEpoch == epoch;
+       phase = COMMITTED;
        committedRuns = capturedRuns;
-       collectGarbage();
-       capturedRuns = 0;
        checkRuns()
      }
-  /* OutboundMigration.offer, and an abort before the handover. */
+  /* CheckpointRound.finishCommit, which may follow a RetainTask. */
   :: d_step {
-       phase == ACTIVE;
-       phase = EXPORTING;
-       knownObjects = knownObjects | storeRuns;
+       phase == COMMITTED || (phase == CHECKPOINTING && capturedEpoch < epoch);
+       if
+       :: phase == COMMITTED -> collectGarbage()
+       :: else
+       fi;
+       phase = ACTIVE;
+       capturedRuns = 0;
+       capturedEpoch = 0;
+       checkRuns()
+     }
+  /* RetainTask, and TaskStore.setEpoch. A migration waits for no checkpoint. */
+  :: d_step {
+       epoch < MAX_EPOCH;
+       epoch++;
        if
        :: APPLIES(CANCEL_MERGE) -> cancelMerge()
        :: else
        fi
      }
-  :: d_step { phase == EXPORTING; phase = ACTIVE }
-  /* RetainTask */
-  :: d_step { phase == EXPORTING && epoch < MAX_EPOCH; phase = ACTIVE; epoch++ }
-  /* TransferTask */
-  :: d_step { phase == EXPORTING && epoch < MAX_EPOCH; changeOwner(storeRuns) }
-  /* AssignTask */
+  /* TransferTask or AssignTask. A promoted standby's spills count as flushes of the new epoch. */
   :: d_step { epoch < MAX_EPOCH; changeOwner(committedRuns) }
   od
 }

@@ -65,10 +65,10 @@ inline closeTask(nextPhase) {
   ME.checkpoint = 0
 }
 
-/* ---- OutboundMigration and InboundMigration ---- */
+/* ---- Migration and Standby ---- */
 
 inline freezeTask() {
-  ME.phase == RUNNING && (IS_IDLE || !APPLIES(LOCK_DURING_CHECKPOINT)) && remainingMigrations > 0;
+  ME.phase == RUNNING && remainingMigrations > 0;
   remainingMigrations--;
   ME.phase = FROZEN;
   commitGroup()
@@ -156,7 +156,8 @@ inline executeCommand() {
   COPY_COMMAND(applied, ME.command);
   applyCommand();
   CHECK(acceptsOwnersCheckpoint,
-    IMPLIES(applied.kind == COMMIT_CHECKPOINT && !ME.isFenced, result == ACCEPTED))
+    IMPLIES(applied.kind == COMMIT_CHECKPOINT && !ME.isFenced && applied.expectedEpoch == record.epoch,
+      result == ACCEPTED))
 }
 
 /* Handling an outcome is local, so its delay is the same as a pause after this step. */
@@ -167,7 +168,8 @@ inline handleOutcome() {
   :: result == ACCEPTED && applied.kind == COMMIT_CHECKPOINT && ME.epoch == applied.expectedEpoch ->
      ME.checkpoint = applied.checkpoint
   :: result == ACCEPTED && applied.kind == TRANSFER_TASK ->
-     startTask(applied.expectedEpoch + 1, applied.checkpoint, applied.parent)
+     startTask(applied.expectedEpoch + 1, applied.checkpoint,
+       (APPLIES(READ_CHECKPOINT_FROM_RECORD) -> record.checkpoint : applied.parent))
   :: result == ACCEPTED && applied.kind == RETAIN_TASK && ME.phase == HANDED_OVER ->
      ME.epoch++;
      ME.phase = RUNNING

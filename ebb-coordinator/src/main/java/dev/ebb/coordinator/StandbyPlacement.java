@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class StandbyPlacement {
   /** Bounds the seeds that wait at one owner, so that each is sent within the timeout. */
-  private static final int MAX_PENDING_COUNT = 4;
+  private static final int MAX_PENDING_COUNT = 8;
 
   /** After this time without a ready standby, a task tries another worker. */
   private static final long READY_TIMEOUT_NANOS = Duration.ofSeconds(60).toNanos();

@@ -31,6 +31,8 @@ public final class StandbyFeed implements OwnedTask.CheckpointObserver {
   /** A task with longer queues is overloaded, and its periodic cuts would copy them each time. */
   private static final long MAX_PERIODIC_QUEUED_BYTES = 1 << 20;
 
+  private static final long PRODUCER_BYTES = 64;
+  private static final long CHANNEL_BYTES = 8;
   private static final long MAX_LAG_NANOS = Duration.ofSeconds(45).toNanos();
   private static final Duration SPILL_POLL_INTERVAL = Duration.ofMillis(1);
 
@@ -92,7 +94,9 @@ public final class StandbyFeed implements OwnedTask.CheckpointObserver {
 
   /** Returns about how large {@code snapshot} is when it is encoded. */
   public static long estimateBytes(TaskSnapshot snapshot) {
-    return snapshot.blocks().stream().mapToLong(Block::getSizeBytes).sum()
+    return PRODUCER_BYTES * snapshot.producers().positions().size()
+        + CHANNEL_BYTES * (snapshot.sources().size() + snapshot.channels().size())
+        + snapshot.blocks().stream().mapToLong(Block::getSizeBytes).sum()
         + snapshot.channels().stream()
             .flatMap(channel -> channel.unacknowledged().stream())
             .mapToLong(Block::getSizeBytes)
