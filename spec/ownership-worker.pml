@@ -164,12 +164,12 @@ inline executeCommand() {
 inline handleOutcome() {
   if
   /* CoordinatorClient.applyUpdate closes the worker before it passes on the outcome. */
-  :: ME.isFenced && APPLIES(LEARN_FENCE_BEFORE_OUTCOME) -> closeTask(STOPPED)
+  :: ME.isFenced -> closeTask(STOPPED)
   :: result == ACCEPTED && applied.kind == COMMIT_CHECKPOINT && ME.epoch == applied.expectedEpoch ->
      ME.checkpoint = applied.checkpoint
   :: result == ACCEPTED && applied.kind == TRANSFER_TASK ->
-     startTask(applied.expectedEpoch + 1, applied.checkpoint,
-       (APPLIES(READ_CHECKPOINT_FROM_RECORD) -> record.checkpoint : applied.parent))
+     startTask(applied.expectedEpoch + 1, applied.checkpoint, applied.parent);
+     ME.checkpoint = (APPLIES(READ_CHECKPOINT_FROM_RECORD) -> record.checkpoint : ME.checkpoint)
   :: result == ACCEPTED && applied.kind == RETAIN_TASK && ME.phase == HANDED_OVER ->
      ME.epoch++;
      ME.phase = RUNNING

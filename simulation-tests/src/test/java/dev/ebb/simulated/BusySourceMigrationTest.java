@@ -14,7 +14,6 @@ import dev.ebb.worker.topic.ProducerBatch;
 import java.time.Duration;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A worker that needs relief must not wait long for its tasks to leave. */
 class BusySourceMigrationTest {
@@ -79,9 +78,6 @@ class BusySourceMigrationTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "each step of a handover waits for a call of another task",
-      withExceptions = AssertionError.class)
   void pausesForUnderOneSecondBesideSlowCalls() {
     startOneWorker(1);
     recordCost = Duration.ofMillis(700);

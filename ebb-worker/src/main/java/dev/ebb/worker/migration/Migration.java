@@ -71,6 +71,7 @@ final class Migration implements StandbyFeed.Listener {
   private State state = State.OFFERING;
   private Cancellable waitTimer = () -> {};
   private Cancellable deadlineTimer = () -> {};
+  private Cancellable deferral = () -> {};
   private long readyNanos;
   private long freezeNanos;
   private long handoverNanos;
@@ -191,6 +192,7 @@ final class Migration implements StandbyFeed.Listener {
     state = State.ENDED;
     task.setLeaving(false);
     deadlineTimer.cancel();
+    deferral.cancel();
     waitTimer.cancel();
     feed.endMigration();
     listener.onEnded();
@@ -259,6 +261,7 @@ final class Migration implements StandbyFeed.Listener {
     state = State.FROZEN;
     freezeNanos = worker.loop().getNanoTime();
     limitPause();
+    deferral = worker.taskServices().scheduler().getHandovers().addHandover(MAX_PAUSE);
     task.freeze();
     feed.hurryDeltas(/* throttlesTask= */ false);
     GroupCommit groupCommit = worker.taskServices().groupCommit();

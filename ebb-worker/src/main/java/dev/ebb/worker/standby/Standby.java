@@ -2,6 +2,7 @@ package dev.ebb.worker.standby;
 
 import dev.ebb.api.codec.DecodingException;
 import dev.ebb.cluster.control.Route;
+import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.Connection;
 import dev.ebb.cluster.metadata.Command;
 import dev.ebb.cluster.metadata.Ownership;
@@ -29,6 +30,8 @@ final class Standby implements StandbyState.Listener {
   /** The working set comes from the object store, which may be down. */
   private static final long MAX_WORKING_SET_WAIT_NANOS = Duration.ofSeconds(5).toNanos();
 
+  private static final Duration MAX_DEFERRAL = Duration.ofSeconds(1);
+
   /** The worker that holds a standby. */
   interface Holder {
     boolean isSaturated();
@@ -53,6 +56,7 @@ final class Standby implements StandbyState.Listener {
   private final long stream;
   private final StandbyState state;
   private final SeedPacer.Seed seed;
+  private Cancellable deferral = () -> {};
   private Route source;
   private StandbyMessage.@Nullable Handover handover;
   private long acknowledgedPosition;
@@ -191,6 +195,7 @@ final class Standby implements StandbyState.Listener {
         store,
         handover == null ? null : handover.transientState(),
         () -> {
+          deferral.cancel();
           connection.send(new StandbyMessage.Resumed(stream));
           changes.resultNow().ifPresent(resumed -> holder.resumeFeed(source, resumed));
         });
@@ -266,10 +271,16 @@ final class Standby implements StandbyState.Listener {
       return;
     }
     if (isReady()) {
+      deferSlowCalls();
       connection.send(new StandbyMessage.Ready(stream));
     } else {
       worker.loop().schedule(READY_POLL_INTERVAL, this::answerOffer);
     }
+  }
+
+  private void deferSlowCalls() {
+    deferral.cancel();
+    deferral = worker.taskServices().scheduler().getHandovers().addHandover(MAX_DEFERRAL);
   }
 
   private void claimTask(StandbyMessage.Handover received) {
@@ -282,6 +293,7 @@ final class Standby implements StandbyState.Listener {
     }
     adoptEpoch(received.epoch());
     handover = received;
+    deferSlowCalls();
     holder.claimTask(
         new Command.TransferTask(
             source.task(),

@@ -33,6 +33,7 @@ public final class TaskScheduler {
   private final LinkedHashSet<TaskExecution> replayingTasks = new LinkedHashSet<>();
   private final LinkedHashSet<TaskExecution> leavingTasks = new LinkedHashSet<>();
   private final LinkedHashSet<TaskExecution> deferredTasks = new LinkedHashSet<>();
+  private final HandoverPriority handovers;
   private boolean isDeferringSlowCalls;
   private boolean isScheduled;
   private boolean isMigrationSlice;
@@ -62,6 +63,7 @@ public final class TaskScheduler {
     this.flushInterval = flushInterval;
     this.committer = committer;
     this.onError = onError;
+    handovers = new HandoverPriority(loop, this::resumeDeferredTasks);
   }
 
   public ParallelExecutor getCores() {
@@ -72,9 +74,12 @@ public final class TaskScheduler {
   public void setDeferringSlowCalls(boolean isDeferring) {
     isDeferringSlowCalls = isDeferring;
     if (!isDeferring) {
-      deferredTasks.forEach(TaskExecution::scheduleIfRunnable);
-      deferredTasks.clear();
+      resumeDeferredTasks();
     }
+  }
+
+  public HandoverPriority getHandovers() {
+    return handovers;
   }
 
   /** Gives {@code task} the next turn, unless it has a backlog, which could then starve others. */
@@ -132,7 +137,9 @@ public final class TaskScheduler {
       if (hasCrashed) {
         return;
       }
+      long turnStartNanos = nowNanos;
       nowNanos = loop.getNanoTime();
+      handovers.recordTurn(nowNanos - turnStartNanos);
       if (committer.getAsBoolean()) {
         break; // The commit's messages leave only when the loop gets its turn.
       }
@@ -203,7 +210,13 @@ public final class TaskScheduler {
   }
 
   private boolean mustDefer(TaskExecution task) {
-    return isDeferringSlowCalls && task.hasSlowCalls();
+    return (isDeferringSlowCalls && task.hasSlowCalls())
+        || (handovers.isPausingTasks() && task.isServing());
+  }
+
+  private void resumeDeferredTasks() {
+    deferredTasks.forEach(TaskExecution::scheduleIfRunnable);
+    deferredTasks.clear();
   }
 
   private void continueTask(TaskExecution task, BlockRunner.Outcome outcome) {

@@ -181,6 +181,13 @@ public final class Schedules {
     cluster.tryWaitUntil(
         () -> cluster.findStatus().filter(ClusterStatus::isReady).isPresent(),
         Duration.ofSeconds(5));
+    // Blocks that wait for their state are interrupted.
+    if (random.nextInt(3) == 0) {
+      Duration maxDelay = chooser.drawDuration(100, 400);
+      for (SimulatedNode node : cluster.listNodes(SimulatedNode::isWorker)) {
+        faults.delayIo(node, maxDelay, Duration.ofSeconds(8));
+      }
+    }
     chooser.changeWorkerCount();
     step.runUntilReached(cluster)
         .ifPresent(

@@ -1,5 +1,7 @@
 package dev.ebb.simulated.fault;
 
+import dev.ebb.cluster.control.ControlMessage;
+import dev.ebb.cluster.metadata.Command;
 import dev.ebb.simulated.cluster.SimulatedCluster;
 import dev.ebb.simulated.cluster.SimulatedNode;
 import dev.ebb.simulation.Simulation;
@@ -39,22 +41,28 @@ final class StandbyFaults {
 
   private void failOwner(SimulatedNode owner, SimulatedNode holder) {
     Duration duration = chooser.drawDuration(1, 2500);
-    switch (random.nextInt(5)) {
-      // The standby misses cuts and checkpoints.
+    switch (random.nextInt(6)) {
+      // The standby misses cuts.
       case 0 -> faults.blockLinks(List.of(owner), List.of(holder), duration.multipliedBy(2));
+      // The standby misses the next checkpoint.
+      case 1 -> {
+        faults.blockLinks(List.of(owner), List.of(holder), Duration.ofSeconds(10));
+        Triggers.runUntilMessage(cluster, sent -> isCommit(sent, owner));
+        duration = chooser.drawDuration(20, 500);
+      }
       // The owner makes cuts that its log never holds.
-      case 1 ->
+      case 2 ->
           faults.blockLinks(
               List.of(owner),
               cluster.listNodes(node -> !node.equals(holder)),
               duration.multipliedBy(2));
       // The standby does not learn the outcome of a checkpoint.
-      case 2 ->
+      case 3 ->
           faults.blockLinks(
               cluster.listNodes(SimulatedNode::isCoordinator),
               List.of(owner),
               duration.multipliedBy(2));
-      case 3 -> faults.stopObjectStore(chooser.drawDuration(3000, 12_000));
+      case 4 -> faults.stopObjectStore(chooser.drawDuration(3000, 12_000));
       default -> duration = Duration.ofNanos(random.nextInt(1_500_000));
     }
     simulation.runFor(duration);
@@ -68,5 +76,10 @@ final class StandbyFaults {
 
   private static boolean isStandbyMessage(Transmission sent, String type) {
     return sent.message().getClass().getName().endsWith("StandbyMessage$" + type);
+  }
+
+  private static boolean isCommit(Transmission sent, SimulatedNode owner) {
+    return sent.message() instanceof ControlMessage.Submit(_, Command.CommitCheckpoints _)
+        && sent.sourceHost().equals(owner.getMachine().getHost());
   }
 }
