@@ -47,7 +47,7 @@ no model covers it.
 is lost, the owner is fenced, and the repeated command is rejected. The owner then hands over the task with its
 previous checkpoint's name, and every checkpoint of the target is rejected for its wrong parent. The code is
 safe, but only because `CoordinatorClient` reports the fence before the outcome, and the worker closes at once.
-That is now the rule `LEARN_FENCE_BEFORE_OUTCOME`.
+That was the rule `LEARN_FENCE_BEFORE_OUTCOME`, until the target of a move took its checkpoint from the ownership record.
 
 ## Suspicions that were wrong
 

@@ -16,3 +16,5 @@ so failed 45 of them. The changed code had a mean of 6.28. Without the fix, 27 o
 **Failed attempt.** Preferring the block that has come furthest ends the first block of every migration before any second one.
 
 **Cost.** Meanwhile, the worker's other tasks share half of its time. A move still waits for about twice the CPU time of each block ahead of it, and some were pending for over 30 s.
+
+**Since [standbys](../../decisions/standby-protocol.md),** a move waits for no checkpoint, and abandons a block after 100 ms. Only the seed for a target without the standby still needs the end of a block.
