@@ -7,6 +7,7 @@ import dev.ebb.cluster.control.ControlMessage;
 import dev.ebb.cluster.control.ControlMessage.AssignStandbys;
 import dev.ebb.cluster.control.Route;
 import dev.ebb.cluster.control.TaskReport;
+import dev.ebb.cluster.control.WorkerReport;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.metadata.Member;
 import dev.ebb.cluster.metadata.NodeDescriptor;
@@ -208,12 +209,16 @@ final class StandbyPlacement {
     return Objects.requireNonNull(membership.getMember(route.owner().node())).descriptor();
   }
 
-  /** A worker starts to listen before its first report. */
+  /** A worker reports empty intervals during its warm-up, which a seed would slow down. */
   private List<NodeDescriptor> listCandidates() {
     return membership.listRunningWorkers().stream()
         .filter(member -> member.status() == Member.Status.ACTIVE)
-        .filter(member -> reports.getWorkerReport(member.getIncarnation()) != null)
+        .filter(member -> hasMeasurements(reports.getWorkerReport(member.getIncarnation())))
         .map(Member::descriptor)
         .toList();
+  }
+
+  private static boolean hasMeasurements(@Nullable WorkerReport report) {
+    return report != null && report.intervalNanos() > 0;
   }
 }
