@@ -158,11 +158,9 @@ final class DirectReaders {
   }
 
   private static ValueReader deriveEnumReader(Class<?> type) throws UnsupportedTypeException {
-    requireSupported(listAnnotations(type).findAny().isEmpty());
+    requireSupported(isPlainEnum(type));
     var constants = new HashMap<String, Object>();
     for (Object constant : type.getEnumConstants()) {
-      requireSupported(
-          type.getClassLoader() != null && constant.toString().equals(((Enum<?>) constant).name()));
       constants.put(constant.toString(), constant);
     }
     return scanner -> {
@@ -177,8 +175,16 @@ final class DirectReaders {
     return property == null || property.value().isEmpty() ? component.getName() : property.value();
   }
 
+  /** Returns whether Jackson knows each constant of {@code type} by its name alone. */
+  static boolean isPlainEnum(Class<?> type) {
+    return type.getClassLoader() != null
+        && listAnnotations(type).findAny().isEmpty()
+        && Arrays.stream(type.getEnumConstants())
+            .allMatch(constant -> constant.toString().equals(((Enum<?>) constant).name()));
+  }
+
   /** Returns whether the annotations of {@code type} at most rename its components. */
-  private static boolean isPlain(Class<?> type) {
+  static boolean isPlain(Class<?> type) {
     return listAnnotations(type)
         .allMatch(
             annotation ->

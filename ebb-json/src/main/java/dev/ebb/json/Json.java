@@ -4,6 +4,7 @@ import dev.ebb.api.Format;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
+import dev.ebb.api.codec.Lazy;
 import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.json.compat.LegacyJson;
 import dev.ebb.json.jackson.Binding;
@@ -15,6 +16,7 @@ import dev.ebb.json.jackson.Union;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -63,7 +65,7 @@ public final class Json {
    * Returns a format with the settings of {@code mapper}, but which keeps times and decimals exact.
    */
   public static <T> Format<T> createFormat(Class<T> type, ObjectMapper mapper) {
-    return assembleFormat(type, mapper, mapper, null, /* isUnion= */ false, Map.of());
+    return assembleFormat(type, mapper, mapper, null, Optional::empty, /* isUnion= */ false, Map.of());
   }
 
   /**
@@ -107,6 +109,7 @@ public final class Json {
         mapper,
         requirePrimitives(mapper),
         DirectReaders.findReader(type, union),
+        new Lazy<>(() -> union == null ? DirectWriter.findWriter(type, mapper) : Optional.empty()),
         union != null,
         fieldCodecs);
   }
@@ -116,6 +119,7 @@ public final class Json {
       ObjectMapper mapper,
       ObjectMapper messageMapper,
       @Nullable ValueReader directReader,
+      Supplier<Optional<DirectWriter>> directWriter,
       boolean isUnion,
       Map<Class<?>, Codec<?>> fieldCodecs) {
     var messages =
@@ -125,7 +129,11 @@ public final class Json {
         json -> directReader == null ? null : type.cast(DirectReaders.tryRead(directReader, json));
     Supplier<Codec<T>> legacyCodec = LegacyJson.createFactory(type, mapper, directParser, isUnion);
     return Format.<T>ofSlices(
-            value -> messages.getCurrent().writeValue(value),
+            value ->
+                directWriter
+                    .get()
+                    .map(writer -> writer.tryWrite(value))
+                    .orElseGet(() -> messages.getCurrent().writeValue(value)),
             json -> {
               T value = directParser.apply(json);
               return value != null ? value : messages.getCurrent().readValue(json);

@@ -5,7 +5,6 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.math.BigDecimal;
 import java.nio.ByteOrder;
-import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.stream.LongStream;
 import tools.jackson.core.JsonParser;
@@ -369,7 +368,7 @@ final class JsonScanner {
   }
 
   private String decodeRange(int start, int end) {
-    return new String(input, start, end - start, StandardCharsets.UTF_8);
+    return new Bytes(input, start, end - start).decodeUtf8();
   }
 
   private boolean tryConsumeByte(char expected) {

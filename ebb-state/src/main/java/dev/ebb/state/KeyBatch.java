@@ -51,17 +51,11 @@ public abstract class KeyBatch {
   /** Copies a range of the open value to {@code target}. */
   public abstract void copyRange(int offset, int length, byte[] target, int targetOffset);
 
-  /** Writes {@code content} over the open value from {@code offset} on, and closes the value. */
-  public abstract void overwriteRange(int offset, Encoder content);
-
-  /** Sets the value of the key at {@code index}. An empty one removes the key. */
-  public void writeValue(int index, Encoder value) {
-    if (value.getSize() == 0) {
-      store.remove(keys.getKey(index));
-    } else {
-      store.put(keys.getKey(index), value.getArray(), 0, value.getSize());
-    }
-  }
+  /**
+   * Replaces {@code length} bytes from {@code offset} of the open value with {@code content}, and
+   * closes the value. If it becomes empty, the key is removed.
+   */
+  public abstract void replaceRange(int offset, int length, Encoder content);
 
   /** Loads what the link number {@code link} of each key refers to into the CPU's cache. */
   public void prefetchLinks(int link) {}
@@ -77,5 +71,20 @@ public abstract class KeyBatch {
   /** Removes all keys. */
   public void clear() {
     keys.clear();
+  }
+
+  /** Does {@link #replaceRange} by a write of the whole value, which has {@code valueLength}. */
+  protected final void rewriteValue(int index, int valueLength, int offset, int length, Encoder content) {
+    int newEnd = offset + content.getSize();
+    int newLength = valueLength - length + content.getSize();
+    if (newLength == 0) {
+      store.remove(keys.getKey(index));
+      return;
+    }
+    byte[] value = new byte[newLength + COPY_SLACK_BYTES];
+    copyRange(0, offset, value, 0);
+    System.arraycopy(content.getArray(), 0, value, offset, content.getSize());
+    copyRange(offset + length, newLength - newEnd, value, newEnd);
+    store.put(keys.getKey(index), value, 0, newLength);
   }
 }

@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
 public record Bytes(byte[] array, int offset, int length) {
   public static final Bytes EMPTY = wrap(new byte[0]);
 
+  private static final int MAX_SHORT_LENGTH = 64;
+
   public Bytes {
     Objects.checkFromIndexSize(offset, length, array.length);
   }
@@ -40,8 +42,11 @@ public record Bytes(byte[] array, int offset, int length) {
     return encodeUtf8(text);
   }
 
+  @SuppressWarnings("deprecation") // Unlike the general constructor, it is small enough to inline.
   public String decodeUtf8() {
-    return new String(array, offset, length, StandardCharsets.UTF_8);
+    return isShortAscii()
+        ? new String(array, /* hibyte= */ 0, offset, length)
+        : new String(array, offset, length, StandardCharsets.UTF_8);
   }
 
   public byte[] toByteArray() {
@@ -67,5 +72,19 @@ public record Bytes(byte[] array, int offset, int length) {
   @Override
   public String toString() {
     return "Bytes[length=" + length + "]";
+  }
+
+  /** Reads whole words, and so returns false for a slice near the end of its array. */
+  private boolean isShortAscii() {
+    if (length > MAX_SHORT_LENGTH || offset + length > array.length - Long.BYTES) {
+      return false;
+    }
+    long allBits = 0;
+    int index = 0;
+    for (; length - index > Long.BYTES; index += Long.BYTES) {
+      allBits |= (long) Encoder.LONG.get(array, offset + index);
+    }
+    allBits |= (long) Encoder.LONG.get(array, offset + index) << (Byte.SIZE * (index - length));
+    return (allBits & Encoder.CONTINUATION_BITS) == 0;
   }
 }

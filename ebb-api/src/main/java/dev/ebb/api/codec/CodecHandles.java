@@ -160,15 +160,25 @@ record CodecHandles(
       List<MethodHandle> accessors,
       List<Integer> order,
       IntFunction<MethodHandle> componentWriters) {
-    MethodHandle writer = MethodHandles.empty(methodType(void.class, type, Encoder.class));
-    for (int index : order.reversed()) {
-      writer =
-          MethodHandles.foldArguments(
-              writer,
-              MethodHandles.filterArguments(
-                  componentWriters.apply(index), 0, accessors.get(index)));
+    return joinSteps(
+        methodType(void.class, type, Encoder.class),
+        order.stream()
+            .map(
+                index ->
+                    MethodHandles.filterArguments(
+                        componentWriters.apply(index), 0, accessors.get(index)))
+            .toList());
+  }
+
+  /** Runs {@code steps} in order. It nests them as a tree, which keeps the stack shallow. */
+  static MethodHandle joinSteps(MethodType type, List<MethodHandle> steps) {
+    if (steps.size() <= 1) {
+      return steps.isEmpty() ? MethodHandles.empty(type) : steps.getFirst().asType(type);
     }
-    return writer;
+    int middle = steps.size() / 2;
+    return MethodHandles.foldArguments(
+        joinSteps(type, steps.subList(middle, steps.size())),
+        joinSteps(type, steps.subList(0, middle)));
   }
 
   /** Returns an instance of a new hidden class that has these handles as constants. */

@@ -143,10 +143,13 @@ public final class Decoder {
 
   /** Returns a view of the next {@code length} bytes. */
   public Bytes readRaw(int length) {
-    int start = advance(length);
-    return isCopying
-        ? Bytes.wrap(Arrays.copyOfRange(array, start, start + length))
-        : new Bytes(array, start, length);
+    Bytes view = readView(length);
+    return isCopying ? Bytes.wrap(view.toByteArray()) : view;
+  }
+
+  /** Like {@link #readRaw}, for a caller that does not keep the result. */
+  Bytes readView(int length) {
+    return new Bytes(array, advance(length), length);
   }
 
   public int getRemaining() {

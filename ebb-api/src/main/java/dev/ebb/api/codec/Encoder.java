@@ -88,17 +88,17 @@ public final class Encoder {
    * Writes a short ASCII {@code text} without a length, and without the array that {@link
    * String#getBytes} allocates. Returns false, and writes nothing, for any other text.
    */
+  @SuppressWarnings("deprecation") // It copies the low byte of each character, as ASCII needs.
   public boolean tryWriteAscii(String text) {
     int length = text.length();
     if (length > MAX_SHORT_TEXT_LENGTH) {
       return false;
     }
     reserve(length);
+    text.getBytes(0, length, array, size);
     int allBits = 0;
     for (int index = 0; index < length; index++) {
-      char character = text.charAt(index);
-      array[size + index] = (byte) character;
-      allBits |= character;
+      allBits |= text.charAt(index);
     }
     boolean isAscii = allBits <= Byte.MAX_VALUE;
     size += isAscii ? length : 0;

@@ -54,6 +54,20 @@ final class FieldCodecResolver {
   /** One use of a type. */
   private record Use(Schema schema, Supplier<Codec<Object>> codec) {}
 
+  /** The codec of a root without objects, which needs no {@link ObjectTable}. */
+  private record UnscopedCodec(Lazy<Codec<Object>> target, Schema schema)
+      implements ForwardingCodec<Object> {
+    @Override
+    public Codec<Object> getTarget() {
+      return target.get();
+    }
+
+    @Override
+    public Schema getSchema() {
+      return schema;
+    }
+  }
+
   private final ClassHints hints;
   private final Map<Class<?>, Codec<?>> customCodecs;
   private final DynamicClasses dynamicClasses;
@@ -87,7 +101,8 @@ final class FieldCodecResolver {
 
   private static Codec<Object> createRootCodec(Use root) {
     var codec = new Lazy<>(root.codec);
-    return new ObjectTable.Scope((ForwardingCodec<Object>) codec::get, root::schema);
+    var scope = new ObjectTable.Scope((ForwardingCodec<Object>) codec::get, root::schema);
+    return scope.isNeeded() ? scope : new UnscopedCodec(codec, root.schema);
   }
 
   private Use resolveUse(ResolvedType type, String path) {

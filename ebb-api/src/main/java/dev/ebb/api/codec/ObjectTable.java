@@ -156,6 +156,11 @@ final class ObjectTable {
     decodedObjects.set(index, value);
   }
 
+  /** Sets the object of the latest {@link #reserveIndex}. */
+  void setLastObject(Object value) {
+    setObject(decodedObjects.size() - 1, value);
+  }
+
   Object getObject(int distance) {
     int index = decodedObjects.size() - distance;
     Object value = index >= 0 && distance > 0 ? decodedObjects.get(index) : null;

@@ -1,10 +1,16 @@
 package dev.ebb.api.codec;
 
+import static java.lang.invoke.MethodType.methodType;
+
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** The fields of a plain class, in order. */
@@ -14,6 +20,10 @@ final class PlainClassContent implements ObjectCodec.Content {
   private final List<Field> fields;
   private final List<Codec<Object>> codecs;
   private final boolean hasIdentity;
+  private final Lazy<Codec<Object>> fieldsCodec = new Lazy<>(this::compileFields);
+
+  /** Each has a class of its own, so all tasks share it. */
+  private final Map<Schema, PlainClassContent> rowContentsBySchema = new ConcurrentHashMap<>();
 
   PlainClassContent(Class<?> type, ClassFields classFields, List<Codec<Object>> codecs) {
     this(type, classFields, classFields.getFields(), codecs);
@@ -36,6 +46,10 @@ final class PlainClassContent implements ObjectCodec.Content {
 
   /** Returns null if a field has no row codec, or could refer to the object itself. */
   @Nullable PlainClassContent deriveRowContent(Schema record) {
+    return rowContentsBySchema.computeIfAbsent(record, this::createRowContent);
+  }
+
+  private @Nullable PlainClassContent createRowContent(Schema record) {
     if (record.streamParts().anyMatch(Schema.Reference.class::isInstance)) {
       return null;
     }
@@ -62,21 +76,14 @@ final class PlainClassContent implements ObjectCodec.Content {
   }
 
   @Override
-  @SuppressWarnings("NullAway") // The codec of each reference field accepts null.
   public void writeContent(Object value, int kind, Encoder encoder, String path) {
-    for (int index = 0; index < fields.size(); index++) {
-      codecs.get(index).encode(ClassFields.readField(fields.get(index), value), encoder);
-    }
+    fieldsCodec.get().encode(value, encoder);
   }
 
   @Override
   public Object readContent(int kind, int objectIndex, Decoder decoder) {
     BitSet addedIndexes = ObjectHeaders.readAddedFields(kind, decoder);
-    Object value = classFields.createInstance();
-    ObjectTable.of(decoder).setObject(objectIndex, value);
-    for (int index = 0; index < fields.size(); index++) {
-      ClassFields.writeField(fields.get(index), value, codecs.get(index).decode(decoder));
-    }
+    Object value = fieldsCodec.get().decode(decoder);
     if (!addedIndexes.isEmpty()) {
       addedIndexes.stream()
           .mapToObj(fields::get)
@@ -94,5 +101,40 @@ final class PlainClassContent implements ObjectCodec.Content {
   @Override
   public boolean allowsCycles() {
     return true;
+  }
+
+  /** Creates the object before its fields are read, since they may refer to it. */
+  static Object createObject(ClassFields classFields, Decoder decoder) {
+    Object value = classFields.createInstance();
+    ObjectTable.of(decoder).setLastObject(value);
+    return value;
+  }
+
+  private Codec<Object> compileFields() {
+    var writers = new ArrayList<MethodHandle>();
+    var readers = new ArrayList<MethodHandle>();
+    try {
+      for (Field field : fields) {
+        var handles = CodecHandles.ofCodec(codecs.get(writers.size()), field.getType());
+        MethodHandles.Lookup lookup = MethodHandles.lookup();
+        writers.add(MethodHandles.filterArguments(handles.writer(), 0, lookup.unreflectGetter(field)));
+        readers.add(MethodHandles.filterArguments(lookup.unreflectSetter(field), 1, handles.reader()));
+      }
+    } catch (IllegalAccessException e) {
+      throw new IllegalArgumentException("cannot access class " + type.getName(), e);
+    }
+    MethodHandle writer =
+        CodecHandles.joinSteps(methodType(void.class, Object.class, Encoder.class), writers);
+    MethodHandle filler =
+        MethodHandles.foldArguments(
+            MethodHandles.dropArguments(MethodHandles.identity(Object.class), 1, Decoder.class),
+            CodecHandles.joinSteps(methodType(void.class, Object.class, Decoder.class), readers));
+    MethodHandle creator =
+        CodecHandles.findStatic(
+                PlainClassContent.class, "createObject", Object.class, ClassFields.class, Decoder.class)
+            .bindTo(classFields);
+    MethodHandle reader = MethodHandles.foldArguments(filler, creator);
+    return FunctionCodec.eraseType(
+        new CodecHandles(writer, reader, Schema.Opaque::new, _ -> null, () -> writer).compile(type));
   }
 }

@@ -32,7 +32,7 @@ record StringCodec() implements Codec<String> {
 
   @Override
   public String decode(Decoder decoder) {
-    Bytes bytes = decoder.readBytes();
+    Bytes bytes = decoder.readView(decoder.readLength());
     String text = bytes.decodeUtf8();
     return text.indexOf(REPLACEMENT_CHARACTER) < 0 ? text : decodeWithSurrogates(bytes);
   }

@@ -95,18 +95,17 @@ public class StoredValue<V> implements ValueState<V>, Prefetchable {
     storeNewValue();
   }
 
-  /** Returns the empty buffer for the encoding that {@link #storeNewValue} stores. */
+  /** Returns the buffer to append an encoding to, before {@link #storeNewValue}. */
   final Encoder beginNewValue() {
     return rows.beginNewValue();
   }
 
   final void storeNewValue() {
-    Encoder value = rows.getNewValue();
-    if (value.getSize() <= ValueRows.MAX_VALUE_BYTES && column.open() <= ValueRows.MAX_COLUMN) {
+    if (rows.getNewValueLength() <= ValueRows.MAX_VALUE_BYTES && column.open() <= ValueRows.MAX_COLUMN) {
       rows.putNewValue(keys.getRowIndex(), column.getNumber());
       removeOwnEntry();
     } else {
-      selectOwnEntry().putRaw(value.asBytes());
+      selectOwnEntry().putRaw(rows.getNewValue());
       removeFromRow();
     }
   }

@@ -14,8 +14,7 @@ import org.jspecify.annotations.Nullable;
  * in one entry of the store. It is a sequence of cells: a column number, a length, and that many
  * bytes.
  *
- * <p>A cell is read and overwritten within the cached entry. Only a change of its length rewrites
- * the row.
+ * <p>A cell is read and overwritten within the cached entry.
  */
 final class ValueRows {
   static final int MAX_COLUMN = Byte.MAX_VALUE;
@@ -29,9 +28,8 @@ final class ValueRows {
   private final TaskStore store;
   private final KeyBatch keys;
   private final Decoder decoder = Decoder.createCopying();
-  private final Encoder scratch = new Encoder();
   private final byte[] content = new byte[MAX_VALUE_BYTES + KeyBatch.COPY_SLACK_BYTES];
-  private Encoder newValue = new Encoder(MAX_VALUE_BYTES);
+  private Encoder newCell = new Encoder(MAX_VALUE_BYTES);
   private int rowLength;
   private int cellLength;
   private boolean hasUsedStore;
@@ -84,31 +82,37 @@ final class ValueRows {
         : null;
   }
 
-  /** Returns the empty buffer for {@link #getNewValue}. */
+  /** Starts a cell, and returns the buffer that its content must be appended to. */
   Encoder beginNewValue() {
-    newValue.clear();
-    return newValue;
+    newCell.clear();
+    newCell.extend(HEADER_BYTES);
+    return newCell;
   }
 
-  Encoder getNewValue() {
-    return newValue;
+  int getNewValueLength() {
+    return newCell.getSize() - HEADER_BYTES;
+  }
+
+  /** Returns a view of the new content, which is valid until the next write. */
+  Bytes getNewValue() {
+    return new Bytes(newCell.getArray(), HEADER_BYTES, getNewValueLength());
   }
 
   void putNewValue(int row, int column) {
+    newCell.getArray()[0] = (byte) column;
+    newCell.getArray()[1] = (byte) getNewValueLength();
     int cell = findCell(row, column);
     hasUsedStore = true;
-    if (cell != NO_CELL && cellLength == newValue.getSize()) {
-      keys.overwriteRange(cell + HEADER_BYTES, newValue);
-    } else {
-      appendNewValue(row, column, cell);
-    }
+    keys.replaceRange(
+        cell == NO_CELL ? rowLength : cell, cell == NO_CELL ? 0 : HEADER_BYTES + cellLength, newCell);
   }
 
   void removeCell(int row, int column) {
     int cell = findCell(row, column);
     if (cell != NO_CELL) {
       hasUsedStore = true;
-      keys.writeValue(row, copyOtherCells(cell));
+      newCell.clear();
+      keys.replaceRange(cell, HEADER_BYTES + cellLength, newCell);
     }
   }
 
@@ -121,8 +125,8 @@ final class ValueRows {
   }
 
   void trimBuffers() {
-    if (newValue.getArray().length > MAX_RETAINED_BYTES) {
-      newValue = new Encoder(MAX_VALUE_BYTES);
+    if (newCell.getArray().length > MAX_RETAINED_BYTES) {
+      newCell = new Encoder(MAX_VALUE_BYTES);
     }
   }
 
@@ -132,12 +136,6 @@ final class ValueRows {
     return decoder;
   }
 
-  private void appendRange(int offset, int length) {
-    int start = scratch.extend(length + KeyBatch.COPY_SLACK_BYTES);
-    keys.copyRange(offset, length, scratch.getArray(), start);
-    scratch.truncate(start + length);
-  }
-
   private int loadRow(int row) {
     hasUsedStore = true;
     try {
@@ -145,23 +143,5 @@ final class ValueRows {
     } catch (StateUnavailableException e) {
       throw state.recordMiss(e);
     }
-  }
-
-  private void appendNewValue(int row, int column, int oldCell) {
-    Encoder cells = copyOtherCells(oldCell);
-    cells.writeByte(column);
-    cells.writeBytes(newValue.asBytes());
-    keys.writeValue(row, cells);
-  }
-
-  /** Returns the row of the last {@link #findCell} without its result, {@code omittedCell}. */
-  private Encoder copyOtherCells(int omittedCell) {
-    scratch.clear();
-    appendRange(0, omittedCell == NO_CELL ? rowLength : omittedCell);
-    if (omittedCell != NO_CELL) {
-      int end = omittedCell + HEADER_BYTES + cellLength;
-      appendRange(end, rowLength - end);
-    }
-    return scratch;
   }
 }

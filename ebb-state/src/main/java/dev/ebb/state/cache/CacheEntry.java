@@ -167,6 +167,16 @@ public final class CacheEntry {
     }
   }
 
+  /** Lengthens the value by {@code growth}, and shifts its bytes from {@code offset} on by that. */
+  static void resizeValue(long entry, int offset, int growth) {
+    int oldLength = Math.max(getValueLength(entry), 0);
+    if (offset < oldLength) {
+      long address = getValueAddress(entry) + offset;
+      NativeMemory.copy(address, address + growth, oldLength - offset);
+    }
+    NativeMemory.setInt(entry + VALUE_LENGTH_OFFSET, oldLength + growth);
+  }
+
   /** Hashes the key, with {@code scratch} as a temporary buffer. */
   static long computeHash(long entry, long seed, Encoder scratch) {
     copyKey(entry, scratch);

@@ -24,6 +24,7 @@ final class CachedKeyBatch extends KeyBatch {
   /** The size of a recent entry, which is likely that of the next ones. */
   private int typicalSize = NativeMemory.LINE_BYTES;
 
+  private int openIndex;
   private long openEntry;
   private long openAddress;
   private int openLength;
@@ -75,6 +76,7 @@ final class CachedKeyBatch extends KeyBatch {
     if (entry == CacheEntry.NONE) {
       return NOT_CACHED;
     }
+    openIndex = index;
     openEntry = entry;
     openAddress = CacheEntry.getValueAddress(entry);
     openLength = Math.max(CacheEntry.getValueLength(entry), 0);
@@ -99,17 +101,20 @@ final class CachedKeyBatch extends KeyBatch {
   }
 
   @Override
-  public void overwriteRange(int offset, Encoder content) {
-    long address = openAddress + Objects.checkFromIndexSize(offset, content.getSize(), openLength);
-    cache.prepareOverwrite(openEntry);
-    NativeMemory.write(address, content.getArray(), 0, content.getSize());
+  public void replaceRange(int offset, int length, Encoder content) {
+    long address = openAddress + Objects.checkFromIndexSize(offset, length, openLength);
+    int growth = content.getSize() - length;
+    if (openLength + growth == 0 || (growth != 0 && !CacheEntry.canHold(openEntry, openLength + growth))) {
+      cache.expectEntry(openEntry);
+      rewriteValue(openIndex, openLength, offset, length, content);
+    } else {
+      cache.prepareOverwrite(openEntry);
+      if (growth != 0) {
+        CacheEntry.resizeValue(openEntry, offset + length, growth);
+      }
+      NativeMemory.write(address, content.getArray(), 0, content.getSize());
+    }
     openLength = 0;
-  }
-
-  @Override
-  public void writeValue(int index, Encoder value) {
-    cache.expectEntry(getEntry(index));
-    super.writeValue(index, value);
   }
 
   /** Also gives each key an entry with room for the link. */

@@ -31,8 +31,7 @@ final class CopyingKeyBatch extends KeyBatch {
   }
 
   @Override
-  public void overwriteRange(int offset, Encoder content) {
-    System.arraycopy(content.getArray(), 0, value.getArray(), offset, content.getSize());
-    writeValue(openIndex, value);
+  public void replaceRange(int offset, int length, Encoder content) {
+    rewriteValue(openIndex, value.getSize(), offset, length, content);
   }
 }

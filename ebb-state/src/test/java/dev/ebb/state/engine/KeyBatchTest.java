@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.state.KeyBatch;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -122,19 +121,17 @@ final class KeyBatchTest {
     batch.copyRange(0, length, content, 0);
     assertThat(new Bytes(content, 0, length)).isEqualTo(expected);
 
-    boolean isInPlace = length > 0 && random.nextBoolean();
-    int offset = isInPlace ? random.nextInt(length) : 0;
-    Bytes part =
-        createValue(random.nextLong(), random.nextInt(isInPlace ? length - offset + 1 : 150));
-    var encoded = new Encoder();
-    encoded.writeRaw(part.array(), 0, part.length());
-    if (!isInPlace) {
-      batch.writeValue(index, encoded);
-      return part;
-    }
-    batch.overwriteRange(offset, encoded);
-    System.arraycopy(part.array(), 0, content, offset, part.length());
-    return Bytes.wrap(Arrays.copyOf(content, length));
+    int offset = random.nextInt(length + 1);
+    int end = random.nextInt(offset, length + 1);
+    int newLength = random.nextBoolean() ? end - offset : random.nextInt(50);
+    var part = new Encoder();
+    part.writeRaw(createValue(random.nextLong(), newLength).array(), 0, newLength);
+    batch.replaceRange(offset, end - offset, part);
+    var changed = new Encoder();
+    changed.writeRaw(content, 0, offset);
+    changed.writeRaw(part.getArray(), 0, newLength);
+    changed.writeRaw(content, end, length - end);
+    return changed.asBytes();
   }
 
   private Bytes readStored(int id) {
