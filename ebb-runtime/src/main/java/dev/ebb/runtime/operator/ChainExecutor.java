@@ -112,7 +112,7 @@ public final class ChainExecutor {
           topology.callInForm(() -> new Partitioner(chain, edge, target, sender.checksum));
       routers.add(partitioner);
       if (upstream != null) {
-        upstream.addPartitioner(edge.input().tag(), partitioner);
+        upstream.outputs.addPartitioner(edge.input().tag(), partitioner);
       }
       int linkIndex = topology.getLinkIndex(edge);
       if (target != null && linkIndex >= 0) {

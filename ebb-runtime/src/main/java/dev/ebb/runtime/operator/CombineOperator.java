@@ -90,7 +90,7 @@ final class CombineOperator extends Operator {
     }
     flushGroups();
     finishCall();
-    routeOutputs();
+    outputs.routeRecords();
     return true;
   }
 

@@ -147,7 +147,7 @@ sealed class KeyedOperator extends Operator implements KeyedContext<Object, Obje
         } catch (StackOverflowError e) {
           chain.handleOverflow(this, e, this::fireNextTimer);
         }
-        if (routeIfLarge() || shouldYield.getAsBoolean()) {
+        if (outputs.routeIfLarge() || shouldYield.getAsBoolean()) {
           return true;
         }
       }
@@ -156,7 +156,7 @@ sealed class KeyedOperator extends Operator implements KeyedContext<Object, Obje
       throw e;
     }
     wakeups = List.of();
-    routeOutputs();
+    outputs.routeRecords();
     return true;
   }
 

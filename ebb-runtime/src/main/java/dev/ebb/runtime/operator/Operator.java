@@ -6,15 +6,10 @@ import dev.ebb.api.Message;
 import dev.ebb.api.OutputTag;
 import dev.ebb.api.Stage;
 import dev.ebb.api.codec.Bytes;
-import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.cluster.control.Counters;
 import dev.ebb.runtime.graph.Edge;
 import dev.ebb.runtime.keyed.BatchKeys;
 import dev.ebb.state.StateUnavailableException;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
@@ -31,26 +26,15 @@ import org.jspecify.annotations.Nullable;
 abstract class Operator implements Context<Object>, CallSite {
   private static final int RECORDS_PER_CLOCK_READ = 32;
 
-  /** A stage holds at most this fraction of what its block may send. */
-  private static final double MAX_UNROUTED_SHARE = 0.25;
-
-  private static final int RECORDS_PER_ESTIMATE = 8;
-
   final ChainContext chain;
   final Stage stage;
+  final StageOutputs outputs;
 
   /** Covers the records that leave the task from this stage, in the current block. */
   final CRC32C checksum = new CRC32C();
 
   /** Null unless this stage or a later one uses event time, or is a join. */
   @Nullable StageWatermark watermark;
-
-  private final OutputLimit outputLimit;
-  private final OutputPort mainOutput;
-  private final Map<String, OutputPort> sideOutputs = new HashMap<>();
-
-  /** The main output, and then the side outputs in the order of their first readers. */
-  private final List<OutputPort> outputs = new ArrayList<>();
 
   private @Nullable RecordBatch inputs;
   private int inputCapacity;
@@ -62,20 +46,15 @@ abstract class Operator implements Context<Object>, CallSite {
   private int keyIndex = BatchKeys.NO_KEY;
   private long callPosition;
   private int callOutputCount;
-  private int unroutedCount;
-  private int nextEstimateCount = RECORDS_PER_ESTIMATE;
   private long callNumber;
   private long failureCount;
-  private boolean mustRoute;
-  private @Nullable Runnable outputObserver;
   private @Nullable RandomGenerator random;
   private @Nullable StageCounters counters;
 
   Operator(ChainContext chain, Stage stage) {
     this.chain = chain;
     this.stage = stage;
-    outputLimit = new OutputLimit(chain);
-    mainOutput = createPort();
+    outputs = new StageOutputs(chain);
   }
 
   /** Returns the loop over the stage's function, which may throw anything. */
@@ -130,11 +109,6 @@ abstract class Operator implements Context<Object>, CallSite {
     return Long.MAX_VALUE;
   }
 
-  final void addPartitioner(@Nullable OutputTag<?> tag, Partitioner partitioner) {
-    (tag == null ? mainOutput : sideOutputs.computeIfAbsent(tag.name(), _ -> createPort()))
-        .addPartitioner(partitioner);
-  }
-
   /** Returns the batch to which upstream stages add this one's inputs. */
   final RecordBatch getInputs() {
     if (inputs == null) {
@@ -144,25 +118,24 @@ abstract class Operator implements Context<Object>, CallSite {
   }
 
   /** Adds an upstream stage's outputs, and takes the batch itself if {@code isLastReader}. */
-  final void addInputs(RecordBatch outputs, Edge edge, boolean isLastReader) {
+  final void addInputs(RecordBatch batch, Edge edge, boolean isLastReader) {
     if (inputs == null && isLastReader) {
-      inputs = outputs;
-      outputs.setEdge(0, edge);
+      inputs = batch;
+      batch.setEdge(0, edge);
     } else {
-      getInputs().addAll(outputs, edge);
+      getInputs().addAll(batch, edge);
     }
   }
 
   final void beginBlock() {
     callNumber = 0;
-    outputLimit.resetCount();
+    outputs.beginBlock();
     checksum.reset();
-    outputs.forEach(OutputPort::beginBlock);
     counters = null;
   }
 
   final boolean hasWork() {
-    return inputs != null || mustRoute;
+    return inputs != null || outputs.mustRoute();
   }
 
   /**
@@ -174,7 +147,7 @@ abstract class Operator implements Context<Object>, CallSite {
   final boolean drainInputs(BooleanSupplier shouldYield) {
     RecordBatch batch = inputs;
     if (batch == null) {
-      routeOutputs();
+      outputs.routeRecords();
       return true;
     }
     chain.guard.enterSite(this);
@@ -186,7 +159,7 @@ abstract class Operator implements Context<Object>, CallSite {
       int maxCount = remainingCheckedCalls > 0 ? 1 : RECORDS_PER_CLOCK_READ - uncheckedCallCount;
       runCalls(batch, Math.min(batch.size(), startIndex + maxCount));
       finishCall();
-      if (++nextInputIndex < batch.size() && routeIfLarge()) {
+      if (++nextInputIndex < batch.size() && outputs.routeIfLarge()) {
         return true;
       }
       if (checkYield(nextInputIndex - startIndex, shouldYield)) {
@@ -196,7 +169,7 @@ abstract class Operator implements Context<Object>, CallSite {
     inputs = null;
     inputCapacity = batch.suggestCapacity();
     nextInputIndex = 0;
-    routeOutputs();
+    outputs.routeRecords();
     return true;
   }
 
@@ -233,7 +206,7 @@ abstract class Operator implements Context<Object>, CallSite {
 
   /** Finishes the call and moves to the next input, unless {@link #drainInputs} has work first. */
   final boolean tryAdvance() {
-    if (nextInputIndex + 1 >= runEndIndex || unroutedCount >= nextEstimateCount) {
+    if (nextInputIndex + 1 >= runEndIndex || outputs.isEstimateDue()) {
       return false;
     }
     finishCall();
@@ -296,33 +269,13 @@ abstract class Operator implements Context<Object>, CallSite {
     if (counters != null) {
       counters.undoCall(callNumber);
     }
-    outputLimit.resetCount();
-    unroutedCount = 0;
-    for (OutputPort port : outputs) {
-      port.undoCall(callNumber);
-      unroutedCount += port.size();
-    }
+    outputs.undoCall(callNumber);
     dropRandom();
   }
 
   /** Adds a record of the input topic to the outputs of its source stage. */
   final void addMessage(Message message, long position) {
-    mainOutput.add(message, BatchKeys.NO_KEY, position, callNumber);
-    routeAtNextDrain();
-  }
-
-  /** Has outputs that came from outside a call routed when it is this stage's turn. */
-  final void routeAtNextDrain() {
-    mustRoute = true;
-  }
-
-  /** Runs {@code observer} before each batch of outputs is routed. */
-  final void observeOutputs(@Nullable Runnable observer) {
-    outputObserver = observer;
-  }
-
-  final List<OutputPort> listOutputs() {
-    return outputs;
+    outputs.addMessage(message, position, callNumber);
   }
 
   /** Returns how many of the stage's inputs have become dead letters. */
@@ -348,51 +301,14 @@ abstract class Operator implements Context<Object>, CallSite {
     chain.deadLetters.addMessage(stage, new Message(null, undecodable), cause, checksum);
   }
 
-  /** Routes the outputs of the finished calls if they are large, and returns whether it has. */
-  final boolean routeIfLarge() {
-    return unroutedCount >= nextEstimateCount && estimateAndRoute();
-  }
-
-  private boolean estimateAndRoute() {
-    nextEstimateCount = unroutedCount + RECORDS_PER_ESTIMATE;
-    if (chain.follows(ReplayRules.UNBOUNDED_OUTPUT)) {
-      return false;
-    }
-    long byteCount = 0;
-    for (int index = 0; index < outputs.size(); index++) {
-      byteCount += outputs.get(index).estimateBatchBytes();
-    }
-    double maxBytes = MAX_UNROUTED_SHARE * chain.output.getMaxBlockBytes();
-    if (byteCount < maxBytes) {
-      // The records so far suggest that the next ones cannot reach the limit.
-      if (byteCount * (unroutedCount + 4L * RECORDS_PER_CLOCK_READ) < maxBytes * unroutedCount
-          && !chain.follows(ReplayRules.ENCODED_SIZE_SAMPLES)) {
-        nextEstimateCount = (unroutedCount / RECORDS_PER_CLOCK_READ + 1) * RECORDS_PER_CLOCK_READ;
-      }
-      return false;
-    }
-    routeOutputs();
-    return true;
-  }
-
-  final void routeOutputs() {
-    mustRoute = false;
-    unroutedCount = 0;
-    nextEstimateCount = RECORDS_PER_ESTIMATE;
-    if (outputObserver != null) {
-      outputObserver.run();
-    }
-    outputs.forEach(OutputPort::routeBatch);
-  }
-
   @Override
   public final void emit(Object record) {
-    addOutput(mainOutput, requireRecord(record));
+    addOutput(outputs.getMainPort(), requireRecord(record));
   }
 
   @Override
   public final <S> void emit(OutputTag<S> tag, S record) {
-    OutputPort port = sideOutputs.get(tag.name());
+    OutputPort port = outputs.findSidePort(tag);
     Object checked = requireRecord(record);
     if (port != null) {
       addOutput(port, checked);
@@ -434,18 +350,10 @@ abstract class Operator implements Context<Object>, CallSite {
     return random;
   }
 
-  private OutputPort createPort() {
-    outputs.add(new OutputPort(chain));
-    return outputs.getLast();
-  }
-
   private void addOutput(OutputPort port, Object record) {
-    port.checkRecord(record);
-    unroutedCount++;
-    long position = RecordPositions.derivePosition(callPosition, callOutputCount++);
-    if (port.add(record, keyIndex, position, callNumber) > OutputLimit.UNMEASURED_RECORD_COUNT) {
-      outputLimit.addRecord(record, port, callNumber);
-    }
+    long position = RecordPositions.derivePosition(callPosition, callOutputCount);
+    outputs.addRecord(port, record, keyIndex, position, callNumber);
+    callOutputCount++;
   }
 
   /** Makes calls up to {@code endIndex} at most. The last one, which may have failed, is open. */
@@ -473,9 +381,7 @@ abstract class Operator implements Context<Object>, CallSite {
     } catch (StackOverflowError e) {
       chain.handleOverflow(this, e, () -> runCalls(batch, nextInputIndex + 1));
     } catch (OutOfMemoryError e) {
-      for (int port = 0; port < outputs.size(); port++) {
-        outputs.get(port).discardBatch(); // The report of the crash needs memory.
-      }
+      outputs.discardRecords(); // The report of the crash needs memory.
       throw e;
     }
   }

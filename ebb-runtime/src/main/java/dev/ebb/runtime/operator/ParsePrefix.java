@@ -26,7 +26,7 @@ public final class ParsePrefix {
   private ParsePrefix(List<Operator> operators) {
     this.operators = operators;
     last = operators.getLast();
-    isReplayExact = last.listOutputs().stream().allMatch(OutputPort::preservesOrder);
+    isReplayExact = last.outputs.listPorts().stream().allMatch(OutputPort::preservesOrder);
   }
 
   /** Returns the prefix of a source chain with {@code operators}, or null if it has none. */
@@ -43,12 +43,12 @@ public final class ParsePrefix {
   public void startRecording() {
     recordedBatches = isReplayExact ? new ArrayList<>() : null;
     failureCountAtStart = countFailures();
-    last.observeOutputs(this::recordBatch);
+    last.outputs.observeBatches(this::recordBatch);
   }
 
   /** Returns the encoded outputs of each batch, or null if they do not tell all that happened. */
   public @Nullable List<Bytes> finishRecording() {
-    last.observeOutputs(null);
+    last.outputs.observeBatches(null);
     List<Bytes> batches = recordedBatches;
     recordedBatches = null;
     if (batches == null || countFailures() != failureCountAtStart) {
@@ -63,20 +63,20 @@ public final class ParsePrefix {
 
   /** Makes a recording include the next batch even if that has no outputs. */
   void recordNextBatch() {
-    last.routeAtNextDrain();
+    last.outputs.routeAtNextDrain();
   }
 
   /** Gives one recorded batch to the last stage, and returns its number of records. */
   int restoreBatch(Bytes batch) {
     Decoder decoder = PrefixCounts.restoreCounts(operators, batch);
     int recordCount = 0;
-    for (OutputPort port : last.listOutputs()) {
+    for (OutputPort port : last.outputs.listPorts()) {
       recordCount += port.decodeBatch(decoder, last.chain::takeInputPosition);
     }
     if (decoder.getRemaining() > 0) {
       last.chain.sender = BatchSender.decodeSender(decoder.readRaw(decoder.getRemaining()));
     }
-    last.routeAtNextDrain();
+    last.outputs.routeAtNextDrain();
     return recordCount;
   }
 
@@ -86,7 +86,8 @@ public final class ParsePrefix {
       return;
     }
     var encoder = new Encoder(previousBatchBytes + 64);
-    if (!UserCode.tryRun(() -> last.listOutputs().forEach(port -> port.encodeBatch(encoder)))) {
+    if (!UserCode.tryRun(
+        () -> last.outputs.listPorts().forEach(port -> port.encodeBatch(encoder)))) {
       recordedBatches = null; // Only a handoff may fail for a codec.
       return;
     }
