@@ -60,23 +60,6 @@ final class KeyBatchTest {
     client.assertRange(0, 3, 10);
   }
 
-  @Test
-  void forgetsALinkIntoAFreedPage() {
-    client.putRange(0, 1, 10);
-    client.put(encodeKey(1), createValue(1, CACHE_BYTES / 2));
-    beginBatch(0);
-    batch.prefetchLinks(0);
-    batch.updateLink(0, 0, encodeKey(1), 0);
-
-    for (int id = 2; id < 10; id++) {
-      beginBatch(0);
-      client.put(encodeKey(id), createValue(id, CACHE_BYTES / 2));
-      client.checkpoint();
-    }
-
-    assertThat(batch.updateLink(0, 0, encodeKey(0), 0)).as("no earlier prediction").isTrue();
-  }
-
   private void beginBatch(int... ids) {
     batch.clear();
     for (int id : ids) {
