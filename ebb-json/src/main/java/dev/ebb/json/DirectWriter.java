@@ -43,10 +43,13 @@ final class DirectWriter {
     this.root = root;
   }
 
-  /** Returns nothing if only Jackson can write {@code type}. {@code mapper} has default settings. */
+  /**
+   * Returns nothing if only Jackson can write {@code type}. {@code mapper} has default settings.
+   */
   static Optional<DirectWriter> findWriter(Class<?> type, ObjectMapper mapper) {
     try {
-      return Optional.of(new DirectWriter(deriveWriter(mapper.constructType(type), mapper, Set.of())));
+      return Optional.of(
+          new DirectWriter(deriveWriter(mapper.constructType(type), mapper, Set.of())));
     } catch (ReflectiveOperationException | JacksonException _) {
       return Optional.empty();
     }
@@ -78,7 +81,8 @@ final class DirectWriter {
       return (value, json) -> writeInteger((Long) value, json);
     }
     if (type == Double.class) {
-      return (value, json) -> Double.isFinite((Double) value) && json.tryWriteAscii(value.toString());
+      return (value, json) ->
+          Double.isFinite((Double) value) && json.tryWriteAscii(value.toString());
     }
     if (type == Boolean.class) {
       return (value, json) -> json.tryWriteAscii(((Boolean) value).toString());
@@ -120,7 +124,9 @@ final class DirectWriter {
       properties.add(
           new Property(
               prefix.asBytes(),
-              MethodHandles.lookup().unreflect(getter).asType(methodType(Object.class, Object.class)),
+              MethodHandles.lookup()
+                  .unreflect(getter)
+                  .asType(methodType(Object.class, Object.class)),
               deriveWriter(property.getType(), mapper, types)));
     }
     return List.copyOf(properties);
@@ -165,7 +171,10 @@ final class DirectWriter {
   private static boolean tryWriteString(String text, Encoder json) {
     for (int index = 0; index < text.length(); index++) {
       char character = text.charAt(index);
-      if (character < ' ' || character == '"' || character == '\\' || Character.isSurrogate(character)) {
+      if (character < ' '
+          || character == '"'
+          || character == '\\'
+          || Character.isSurrogate(character)) {
         return false;
       }
     }

@@ -65,7 +65,8 @@ public final class Json {
    * Returns a format with the settings of {@code mapper}, but which keeps times and decimals exact.
    */
   public static <T> Format<T> createFormat(Class<T> type, ObjectMapper mapper) {
-    return assembleFormat(type, mapper, mapper, null, Optional::empty, /* isUnion= */ false, Map.of());
+    return assembleFormat(
+        type, mapper, mapper, null, Optional::empty, /* isUnion= */ false, Map.of());
   }
 
   /**
@@ -129,11 +130,11 @@ public final class Json {
         json -> directReader == null ? null : type.cast(DirectReaders.tryRead(directReader, json));
     Supplier<Codec<T>> legacyCodec = LegacyJson.createFactory(type, mapper, directParser, isUnion);
     return Format.<T>ofSlices(
-            value ->
-                directWriter
-                    .get()
-                    .map(writer -> writer.tryWrite(value))
-                    .orElseGet(() -> messages.getCurrent().writeValue(value)),
+            value -> {
+              DirectWriter writer = directWriter.get().orElse(null);
+              byte[] json = writer == null ? null : writer.tryWrite(value);
+              return json != null ? json : messages.getCurrent().writeValue(value);
+            },
             json -> {
               T value = directParser.apply(json);
               return value != null ? value : messages.getCurrent().readValue(json);

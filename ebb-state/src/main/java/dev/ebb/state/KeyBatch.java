@@ -74,7 +74,8 @@ public abstract class KeyBatch {
   }
 
   /** Does {@link #replaceRange} by a write of the whole value, which has {@code valueLength}. */
-  protected final void rewriteValue(int index, int valueLength, int offset, int length, Encoder content) {
+  protected final void rewriteValue(
+      int index, int valueLength, int offset, int length, Encoder content) {
     int newEnd = offset + content.getSize();
     int newLength = valueLength - length + content.getSize();
     if (newLength == 0) {

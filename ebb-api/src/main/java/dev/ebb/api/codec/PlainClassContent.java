@@ -117,8 +117,10 @@ final class PlainClassContent implements ObjectCodec.Content {
       for (Field field : fields) {
         var handles = CodecHandles.ofCodec(codecs.get(writers.size()), field.getType());
         MethodHandles.Lookup lookup = MethodHandles.lookup();
-        writers.add(MethodHandles.filterArguments(handles.writer(), 0, lookup.unreflectGetter(field)));
-        readers.add(MethodHandles.filterArguments(lookup.unreflectSetter(field), 1, handles.reader()));
+        writers.add(
+            MethodHandles.filterArguments(handles.writer(), 0, lookup.unreflectGetter(field)));
+        readers.add(
+            MethodHandles.filterArguments(lookup.unreflectSetter(field), 1, handles.reader()));
       }
     } catch (IllegalAccessException e) {
       throw new IllegalArgumentException("cannot access class " + type.getName(), e);
@@ -131,10 +133,15 @@ final class PlainClassContent implements ObjectCodec.Content {
             CodecHandles.joinSteps(methodType(void.class, Object.class, Decoder.class), readers));
     MethodHandle creator =
         CodecHandles.findStatic(
-                PlainClassContent.class, "createObject", Object.class, ClassFields.class, Decoder.class)
+                PlainClassContent.class,
+                "createObject",
+                Object.class,
+                ClassFields.class,
+                Decoder.class)
             .bindTo(classFields);
     MethodHandle reader = MethodHandles.foldArguments(filler, creator);
     return FunctionCodec.eraseType(
-        new CodecHandles(writer, reader, Schema.Opaque::new, _ -> null, () -> writer).compile(type));
+        new CodecHandles(writer, reader, Schema.Opaque::new, _ -> null, () -> writer)
+            .compile(type));
   }
 }

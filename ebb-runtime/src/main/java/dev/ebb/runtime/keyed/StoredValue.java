@@ -101,7 +101,8 @@ public class StoredValue<V> implements ValueState<V>, Prefetchable {
   }
 
   final void storeNewValue() {
-    if (rows.getNewValueLength() <= ValueRows.MAX_VALUE_BYTES && column.open() <= ValueRows.MAX_COLUMN) {
+    if (rows.getNewValueLength() <= ValueRows.MAX_VALUE_BYTES
+        && column.open() <= ValueRows.MAX_COLUMN) {
       rows.putNewValue(keys.getRowIndex(), column.getNumber());
       removeOwnEntry();
     } else {

@@ -104,7 +104,9 @@ final class ValueRows {
     int cell = findCell(row, column);
     hasUsedStore = true;
     keys.replaceRange(
-        cell == NO_CELL ? rowLength : cell, cell == NO_CELL ? 0 : HEADER_BYTES + cellLength, newCell);
+        cell == NO_CELL ? rowLength : cell,
+        cell == NO_CELL ? 0 : HEADER_BYTES + cellLength,
+        newCell);
   }
 
   void removeCell(int row, int column) {

@@ -104,7 +104,8 @@ final class CachedKeyBatch extends KeyBatch {
   public void replaceRange(int offset, int length, Encoder content) {
     long address = openAddress + Objects.checkFromIndexSize(offset, length, openLength);
     int growth = content.getSize() - length;
-    if (openLength + growth == 0 || (growth != 0 && !CacheEntry.canHold(openEntry, openLength + growth))) {
+    if (openLength + growth == 0
+        || (growth != 0 && !CacheEntry.canHold(openEntry, openLength + growth))) {
       cache.expectEntry(openEntry);
       rewriteValue(openIndex, openLength, offset, length, content);
     } else {
