@@ -81,6 +81,9 @@ public final class Channel {
   private long refusalNanos;
   private long pendingBytes;
 
+  /** The slices before this one have waited for the target's failover or migration. */
+  private long inheritedEndSequence;
+
   Channel(Outbox outbox, TaskSnapshot.ChannelSnapshot snapshot) {
     this.outbox = outbox;
     target = snapshot.target();
@@ -105,6 +108,7 @@ public final class Channel {
   /** Passes the slices that may be sent to {@code owner} now to {@code transmitter}. */
   public void transmit(Incarnation owner, long nowNanos, Transmitter transmitter) {
     if (!owner.equals(peer)) {
+      inheritedEndSequence = peer == null ? 0 : nextSequence;
       peer = owner;
       creditBytes = MAX_CREDIT_BYTES;
       retryDelayNanos = 0;
@@ -241,12 +245,14 @@ public final class Channel {
     if (!outbox.isDownstream(this)) {
       return;
     }
-    Backlog current = Objects.requireNonNullElseGet(backlog, Backlog::new);
+    Backlog current =
+        backlog != null ? backlog : new Backlog(getAcknowledgedEnd() < inheritedEndSequence);
     setBacklog(current);
-    current.recordRefusal(nowNanos);
-    if (current.isTargetOverloaded(pendingBytes)) {
+    current.recordRefusal(nowNanos, pendingBytes);
+    if (current.isTargetOverloaded()) {
       outbox.startThrottling();
-      setBacklog(new Backlog()); // A target that fails now must not count as overloaded for good.
+      // A target that fails now must not count as overloaded for good.
+      setBacklog(new Backlog(/* followsOutage= */ false));
     }
   }
 

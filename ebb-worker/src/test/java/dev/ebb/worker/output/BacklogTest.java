@@ -11,13 +11,29 @@ class BacklogTest {
   @CsvSource({"is down, 0, false", "catches up, 500, false", "is too slow, 100, true"})
   void comparesTheBacklogWithTheDrainRate(
       String description, long bytesPerSecond, boolean isOverloaded) {
-    var backlog = new Backlog();
-    backlog.recordRefusal(0);
+    var backlog = new Backlog(/* followsOutage= */ false);
+    backlog.recordRefusal(0, 1000);
     backlog.recordAcknowledgement(bytesPerSecond);
-    backlog.recordRefusal(Duration.ofSeconds(1).toNanos());
+    backlog.recordRefusal(Duration.ofSeconds(1).toNanos(), 1000);
 
-    assertThat(backlog.isTargetOverloaded(/* pendingBytes= */ 1000))
-        .as(description)
-        .isEqualTo(isOverloaded);
+    assertThat(backlog.isTargetOverloaded()).as(description).isEqualTo(isOverloaded);
+  }
+
+  @ParameterizedTest(name = "a recovered target that {0}")
+  @CsvSource({
+    "starts slowly, 1, 100, false",
+    "catches up, 3, 500, false",
+    "falls behind, 4, 100, true"
+  })
+  void ignoresWhatHasQueuedDuringAnOutage(
+      String description, int seconds, long bytesPerSecond, boolean isOverloaded) {
+    var backlog = new Backlog(/* followsOutage= */ true);
+    backlog.recordRefusal(0, 5000);
+    backlog.recordAcknowledgement(seconds * bytesPerSecond);
+    long arrivedBytes = seconds * 200L;
+    backlog.recordRefusal(
+        Duration.ofSeconds(seconds).toNanos(), 5000 + arrivedBytes - seconds * bytesPerSecond);
+
+    assertThat(backlog.isTargetOverloaded()).as(description).isEqualTo(isOverloaded);
   }
 }
