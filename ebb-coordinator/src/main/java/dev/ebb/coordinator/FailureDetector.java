@@ -17,6 +17,7 @@ import dev.ebb.coordinator.state.ClusterState;
 import dev.ebb.coordinator.state.Membership;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -26,6 +27,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,6 +54,9 @@ final class FailureDetector implements AutoCloseable {
   /** A node's links are judged once it has had no gap of this length for this long. */
   private static final long MAX_HEARTBEAT_GAP_MS = 1000;
 
+  /** One of them may be the leader, which a node that is cut off from the others still reaches. */
+  private static final int PROBED_WORKER_COUNT = 2;
+
   private final EventLoop loop;
   private final Network network;
   private final Membership membership;
@@ -66,7 +71,16 @@ final class FailureDetector implements AutoCloseable {
   private final Map<Incarnation, Liveness> nodes = new LinkedHashMap<>();
   private Consumer<Set<Incarnation>> onLikelyFailure = _ -> {};
   private Set<Incarnation> likelyEvictions = Set.of();
+  private Messenger messenger = new Messenger() {};
   private long clockMs;
+
+  /** Sends the detector's messages. */
+  interface Messenger {
+    /** Gets the current list at every check. */
+    default void announceSilentNodes(List<NodeId> nodes) {}
+
+    default void requestProbes(Incarnation node, List<Incarnation> peers) {}
+  }
 
   private static final class Liveness {
     final long warmUpEndMs;
@@ -107,7 +121,7 @@ final class FailureDetector implements AutoCloseable {
     this.problems = new NodeProblems(loop, membership);
     this.handover = handover;
     this.quarantine = new Quarantine(loop, membership, fencer::fenceNode, this::isAlive);
-    this.partitions = new PartitionResolver(loop, quarantine);
+    this.partitions = new PartitionResolver(loop, quarantine, this::probeOtherLinks);
     this.silences = new SilenceMonitor(loop, network, membership, quarantine);
     this.clients = new ClientReachability(state, quarantine);
     for (Member member : membership.getMembers()) {
@@ -125,6 +139,10 @@ final class FailureDetector implements AutoCloseable {
   /** {@code listener} gets the suspected nodes that have not answered their probes in time. */
   void setFailureListener(Consumer<Set<Incarnation>> listener) {
     onLikelyFailure = listener;
+  }
+
+  void setMessenger(Messenger messenger) {
+    this.messenger = messenger;
   }
 
   NodeProblems getProblems() {
@@ -296,6 +314,7 @@ final class FailureDetector implements AutoCloseable {
     clockMs += TICK_MS;
     problems.removeExpiredReports();
     handover.offerSuccessors(silences.checkNodes(clockMs));
+    messenger.announceSilentNodes(silences.listSilentNodes());
     if (handover.isInProgress()) {
       return;
     }
@@ -326,6 +345,18 @@ final class FailureDetector implements AutoCloseable {
       likelyFailures.forEach(this::suspectZoneOf);
       onLikelyFailure.accept(likelyFailures);
     }
+  }
+
+  /** The end of a broken link that is at fault may have no other traffic that would show it. */
+  private void probeOtherLinks(List<Incarnation> ends) {
+    List<Incarnation> others =
+        membership.listRunningWorkers().stream()
+            .map(Member::getIncarnation)
+            .filter(worker -> !ends.contains(worker) && isResponsive(worker))
+            .collect(Collectors.toCollection(ArrayList::new));
+    Collections.shuffle(others, loop.getRandom());
+    List<Incarnation> sample = others.stream().limit(PROBED_WORKER_COUNT).toList();
+    ends.forEach(end -> messenger.requestProbes(end, sample));
   }
 
   /** A leader that is cut off could not seal its own log, or reach its tasks' next owners. */

@@ -115,6 +115,7 @@ final class Leader implements AutoCloseable {
             this::recordAbort,
             this::recordStandbys,
             this::getFlushInterval);
+    detector.setMessenger(sessions);
     logMaintenance =
         new LogMaintenance(
             loop,

@@ -48,7 +48,7 @@ import org.slf4j.LoggerFactory;
  * The leader's side of the control protocol. A node gets one update per loop iteration at most, and
  * an answer never precedes the changes that it reflects.
  */
-final class Sessions implements Receiver<ControlMessage>, AutoCloseable {
+final class Sessions implements Receiver<ControlMessage>, FailureDetector.Messenger, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Sessions.class);
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(30);
   private static final long MAX_QUEUED_BYTES = 16 << 20;
@@ -83,6 +83,7 @@ final class Sessions implements Receiver<ControlMessage>, AutoCloseable {
   private final SortedMap<TaskId, Route> changedRoutes = new TreeMap<>();
   private ControlMessage.@Nullable LoadingTables loadingTables;
   private ControlMessage.Connectors announcedConnectors;
+  private ControlMessage.SilentNodes silentNodes = new ControlMessage.SilentNodes(List.of());
   private boolean isFlushScheduled;
   private boolean isBroadcastPaused;
 
@@ -165,6 +166,19 @@ final class Sessions implements Receiver<ControlMessage>, AutoCloseable {
     }
   }
 
+  @Override
+  public void announceSilentNodes(List<NodeId> nodes) {
+    if (!nodes.equals(silentNodes.nodes())) {
+      silentNodes = new ControlMessage.SilentNodes(nodes);
+      sessions.keySet().forEach(connection -> connection.send(silentNodes));
+    }
+  }
+
+  @Override
+  public void requestProbes(Incarnation node, List<Incarnation> peers) {
+    send(node, new ControlMessage.ProbePeers(peers));
+  }
+
   void broadcast(ClusterState.Changes changes) {
     detector.getClientReachability().recordRoutes(changes.routes());
     changes.members().forEach(member -> changedMembers.put(member.getNodeId(), member));
@@ -235,6 +249,7 @@ final class Sessions implements Receiver<ControlMessage>, AutoCloseable {
                 ? List.of()
                 : detector.getQuarantine().listCutOffPeers(session.incarnation.node()),
             createUpdate(session, members, state.getOwnerships().listRoutes(), List.of())));
+    session.connection.send(silentNodes);
     if (loadingTables != null) {
       session.connection.send(loadingTables);
     }

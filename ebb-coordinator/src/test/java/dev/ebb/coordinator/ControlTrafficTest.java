@@ -2,6 +2,7 @@ package dev.ebb.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.control.ControlMessage;
 import java.util.HashSet;
 import java.util.stream.IntStream;
@@ -60,6 +61,36 @@ class ControlTrafficTest {
 
     assertThat(cluster.getNode(LAST_WORKER).client).isNotNull();
     assertThat(probedHosts).hasSizeBetween(8, 16);
+  }
+
+  @Test
+  void fencesTheEndOfASingleBusyLinkThatIsCutOffFromAllWorkers() {
+    int cutOff = TestCluster.COORDINATOR_COUNT;
+    IntStream.rangeClosed(cutOff + 1, LAST_WORKER)
+        .forEach(
+            peer ->
+                cluster.simulation.partition(cluster.getMachine(cutOff), cluster.getMachine(peer)));
+    cluster.getNode(LAST_WORKER).client.suspectPeer(cluster.getNode(cutOff).incarnation);
+    cluster.runForMillis(3000);
+
+    assertThat(cluster.getNode(cutOff).isFenced).isTrue();
+    assertThat(cluster.getNode(LAST_WORKER).isFenced).isFalse();
+  }
+
+  @Test
+  void announcesAPausedWorkerUntilItAnswers() {
+    var client = cluster.getNode(TestCluster.COORDINATOR_COUNT).client;
+    var paused = new NodeId(LAST_WORKER);
+    cluster.getMachine(LAST_WORKER).pause();
+    cluster.runForMillis(700);
+    assertThat(client.isSilent(paused)).isFalse();
+
+    cluster.runForMillis(750);
+    assertThat(client.isSilent(paused)).isTrue();
+
+    cluster.getMachine(LAST_WORKER).resume();
+    cluster.runForMillis(300);
+    assertThat(client.isSilent(paused)).isFalse();
   }
 
   /** The sample has every second worker, so it lacks one of the two peers. */

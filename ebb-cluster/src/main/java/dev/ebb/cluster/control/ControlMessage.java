@@ -50,6 +50,12 @@ public sealed interface ControlMessage {
   /** Reports that {@code peer} has answered no probe for {@code silenceMs}. It is repeated. */
   record Unreachable(Incarnation peer, long silenceMs) implements ControlMessage {}
 
+  /** Has a node test its links to {@code peers}, and report those that are {@link Unreachable}. */
+  record ProbePeers(List<Incarnation> peers) implements ControlMessage {}
+
+  /** Announces the members that answer nobody, and will be fenced if that lasts. */
+  record SilentNodes(List<NodeId> nodes) implements ControlMessage {}
+
   /** Reports that a log's {@code replica} has not answered its writer for {@code silenceMs}. */
   record Suspect(Incarnation replica, long silenceMs) implements ControlMessage {}
 

@@ -1,5 +1,6 @@
 package dev.ebb.cluster.control;
 
+import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.catalog.CatalogAnswer;
 import dev.ebb.cluster.catalog.CatalogClient;
@@ -48,6 +49,11 @@ public interface ControlPlane extends MetadataClient, CatalogClient {
    * Returns whether the table {@code name} is being loaded, or no leader has said that it is not.
    */
   boolean mayBeLoadingTable(String name);
+
+  /** See {@link ControlMessage.SilentNodes}. */
+  default boolean isSilent(NodeId node) {
+    return false;
+  }
 
   /** Reads an ownership record that is no older than the task's route. The future never fails. */
   CompletableFuture<Ownership> describeTask(TaskId task);

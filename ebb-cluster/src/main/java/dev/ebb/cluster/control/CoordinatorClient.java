@@ -67,6 +67,7 @@ public final class CoordinatorClient implements ControlPlane, AutoCloseable {
   private TickSchedule tickSchedule = new TickSchedule(0, 0);
   private long nextRequestId;
   private @Nullable List<String> loadingTables;
+  private List<NodeId> silentNodes = List.of();
   private ControlMessage.@Nullable ReadyStandbys readyStandbys;
   private List<Connector> connectors = List.of();
   private @Nullable Member self;
@@ -170,6 +171,11 @@ public final class CoordinatorClient implements ControlPlane, AutoCloseable {
   @Override
   public TickSchedule getTickSchedule() {
     return tickSchedule;
+  }
+
+  @Override
+  public boolean isSilent(NodeId node) {
+    return silentNodes.contains(node) && leader.isLeaderResponsive();
   }
 
   @Override
@@ -388,6 +394,8 @@ public final class CoordinatorClient implements ControlPlane, AutoCloseable {
         connectors = announcement.connectors();
         notifyListeners(Listener::onConnectorsChanged);
       }
+      case ControlMessage.ProbePeers(List<Incarnation> peers) -> peers.forEach(this::suspectPeer);
+      case ControlMessage.SilentNodes(List<NodeId> nodes) -> silentNodes = nodes;
       case ControlMessage.Allocated _ -> notifyListeners(Listener::onAllocated);
       case Migrate request -> notifyListeners(listener -> listener.onMigrationRequested(request));
       case ControlMessage.AssignStandbys assignment ->

@@ -6,6 +6,7 @@ import dev.ebb.cluster.control.ControlMessage;
 import dev.ebb.cluster.io.EventLoop;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +14,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /**
@@ -34,9 +36,14 @@ public final class PartitionResolver {
 
   private final EventLoop loop;
   private final Quarantine quarantine;
+  private final Consumer<List<Incarnation>> onSingleLink;
   private final Map<Link, Outage> outages = new LinkedHashMap<>();
+  private final Set<Link> announcedLinks = new HashSet<>();
 
-  public PartitionResolver(EventLoop loop, Quarantine quarantine) {
+  /** {@code onSingleLink} gets the ends of a broken link once, if neither has another one. */
+  public PartitionResolver(
+      EventLoop loop, Quarantine quarantine, Consumer<List<Incarnation>> onSingleLink) {
+    this.onSingleLink = onSingleLink;
     this.loop = loop;
     this.quarantine = quarantine;
   }
@@ -65,6 +72,14 @@ public final class PartitionResolver {
     for (Link link : broken.keySet()) {
       peersByNode.computeIfAbsent(link.source, _ -> new TreeSet<>()).add(link.target.node());
       peersByNode.computeIfAbsent(link.target, _ -> new TreeSet<>()).add(link.source.node());
+    }
+    announcedLinks.retainAll(outages.keySet());
+    for (Link link : broken.keySet()) {
+      List<Incarnation> ends = List.of(link.source, link.target);
+      if (ends.stream().allMatch(end -> Objects.requireNonNull(peersByNode.get(end)).size() == 1)
+          && announcedLinks.add(link)) {
+        onSingleLink.accept(ends);
+      }
     }
     broken.values().removeIf(outage -> outage.silenceMs < MAX_SILENCE_MS);
     Optional<Incarnation> next = chooseVictim(peersByNode);

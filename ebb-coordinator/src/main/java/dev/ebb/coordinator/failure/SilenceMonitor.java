@@ -54,6 +54,7 @@ public final class SilenceMonitor {
   private final Membership membership;
   private final Quarantine quarantine;
   private final Map<NodeId, Contact> contacts = new TreeMap<>();
+  private final List<NodeId> silentNodes = new ArrayList<>();
   private long clockMs;
 
   /** What is known of one process, across its incarnations. */
@@ -107,6 +108,7 @@ public final class SilenceMonitor {
    */
   public Map<NodeId, List<NodeId>> checkNodes(long nowMs) {
     clockMs = nowMs;
+    silentNodes.clear();
     var overdue = new ArrayList<Member>();
     var coordinators = new ArrayList<Member>();
     int currentCount = 0;
@@ -138,6 +140,9 @@ public final class SilenceMonitor {
       // If most nodes are silent, the fault is probably in the leader's own network.
       if (silence.reachTimesMs.isEmpty() && overdue.size() < currentCount) {
         countPause(member, silence);
+        if (member.isRunning()) {
+          silentNodes.add(member.getNodeId());
+        }
       }
       silence.reachTimesMs.forEach(
           (coordinator, reachMs) -> {
@@ -149,6 +154,11 @@ public final class SilenceMonitor {
           });
     }
     return nodesByCoordinator;
+  }
+
+  /** Returns the members that no coordinator reached at the last check. */
+  public List<NodeId> listSilentNodes() {
+    return List.copyOf(silentNodes);
   }
 
   /** A fenced node stays allocated while a seal may need its log replica. */

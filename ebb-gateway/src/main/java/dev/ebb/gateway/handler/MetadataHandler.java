@@ -40,7 +40,9 @@ public final class MetadataHandler {
 
   private MetadataResponseData createResponse(MetadataRequestData request, Exchange exchange) {
     var response = new MetadataResponseData().setClusterId(service.getClusterId());
-    service.getBrokers().forEach(broker -> addBroker(broker, response));
+    service.getBrokers().stream()
+        .filter(broker -> !service.isSilent(broker.node()))
+        .forEach(broker -> addBroker(broker, response));
     if (request.topics() == null || (exchange.getVersion() == 0 && request.topics().isEmpty())) {
       service.getTopics().forEach(topic -> addTopic(topic, response));
     } else {
@@ -117,7 +119,9 @@ public final class MetadataHandler {
     for (int index = 0; index < topic.partitionCount(); index++) {
       var partition = new MetadataResponsePartition().setPartitionIndex(index);
       Leader leader = directory.findLeader(topic, index);
-      if (leader == null) {
+      // A client that connects to a silent leader again learns of its successor only after a
+      // timeout.
+      if (leader == null || service.isSilent(leader.broker().node())) {
         partition
             .setErrorCode(Errors.LEADER_NOT_AVAILABLE.code())
             .setLeaderId(MetadataResponse.NO_LEADER_ID);

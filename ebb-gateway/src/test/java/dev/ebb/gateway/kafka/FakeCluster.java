@@ -57,6 +57,7 @@ public final class FakeCluster implements AfterEachCallback {
   private final AtomicLong discardedCount = new AtomicLong();
   private long nextProducerId;
   private boolean isIsolated;
+  private int silentNode = -1;
 
   FakeCluster() {
     this(2, PARTITION_COUNT);
@@ -85,6 +86,10 @@ public final class FakeCluster implements AfterEachCallback {
 
   void setIsolated(boolean isIsolated) {
     runOnLoop(() -> this.isIsolated = isIsolated);
+  }
+
+  void setSilentNode(int node) {
+    runOnLoop(() -> silentNode = node);
   }
 
   /** Has the gateways check their timeouts as often as they would in {@code duration}. */
@@ -265,6 +270,11 @@ public final class FakeCluster implements AfterEachCallback {
     @Override
     public List<Broker> getBrokers() {
       return brokers;
+    }
+
+    @Override
+    public boolean isSilent(NodeId worker) {
+      return worker.value() == silentNode;
     }
 
     @Override

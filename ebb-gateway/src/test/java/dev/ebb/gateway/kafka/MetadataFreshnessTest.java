@@ -12,6 +12,7 @@ import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -28,6 +29,21 @@ class MetadataFreshnessTest {
             MetadataResponseData.class);
 
     assertThat(response.topics().find(FakeCluster.INPUT).partitions().get(2).leaderId()).isOne();
+  }
+
+  @Test
+  void sendsNoClientToASilentWorker() throws IOException {
+    cluster.updatePartition(2, partition -> partition.resumeOn(1));
+    cluster.setSilentNode(1);
+
+    try (var client = new RawClient(cluster.getPort(0))) {
+      var response =
+          client.call(new MetadataRequestData().setTopics(null), 4, MetadataResponseData.class);
+
+      assertThat(response.brokers()).extracting(broker -> broker.nodeId()).containsExactly(0);
+      assertThat(response.topics().find(FakeCluster.INPUT).partitions().get(2).errorCode())
+          .isEqualTo(Errors.LEADER_NOT_AVAILABLE.code());
+    }
   }
 
   @Test

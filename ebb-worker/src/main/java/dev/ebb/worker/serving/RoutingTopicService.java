@@ -1,6 +1,7 @@
 package dev.ebb.worker.serving;
 
 import dev.ebb.api.Pipeline;
+import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.catalog.CatalogClient;
 import dev.ebb.cluster.catalog.TopicSettings;
@@ -89,6 +90,11 @@ public sealed class RoutingTopicService implements TopicService permits WorkerTo
         .filter(member -> member.descriptor().isWorker())
         .map(RoutingTopicService::toBroker)
         .toList();
+  }
+
+  @Override
+  public boolean isSilent(NodeId worker) {
+    return control.isSilent(worker);
   }
 
   @Override

@@ -35,6 +35,11 @@ public interface TopicService extends OutputReader {
   /** Returns the workers that clients can connect to. */
   List<Broker> getBrokers();
 
+  /** Returns whether {@code worker} has stopped answering, although it is not replaced yet. */
+  default boolean isSilent(NodeId worker) {
+    return false;
+  }
+
   /** Returns the leader of a partition, or null while it has none. */
   @Nullable Leader getLeader(TopicDescriptor topic, int partition);
 
