@@ -31,6 +31,7 @@ import dev.ebb.planner.ScalingPolicy;
 import dev.ebb.planner.WorkerSlot;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -43,7 +44,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** All that a coordinator does only while it leads. An instance lasts for one term. */
-final class Leader implements AutoCloseable {
+final class Leader implements Sessions.WorkerListener, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Leader.class);
 
   private static final Duration PLAN_INTERVAL = Duration.ofSeconds(1);
@@ -65,6 +66,7 @@ final class Leader implements AutoCloseable {
   private final HistoryVerifier verifier;
   private final MetadataRecovery metadataRecovery;
   private final MigrationScheduler migrations;
+  private final OverloadRelief relief;
   private final Provisioning provisioning;
   private final Scaler scaler;
   private final OperatorService operatorService;
@@ -111,9 +113,7 @@ final class Leader implements AutoCloseable {
             verifier::getUploadedVersion,
             detector,
             connectors,
-            this::recordReport,
-            this::recordAbort,
-            this::recordStandbys,
+            this,
             this::getFlushInterval);
     detector.setMessenger(sessions);
     logMaintenance =
@@ -136,6 +136,9 @@ final class Leader implements AutoCloseable {
             verifier::isInUploadedSnapshot);
     detector.setFailureListener(this::prepareFailover);
     migrations = new MigrationScheduler(loop, state, reports, sessions::send);
+    relief =
+        new OverloadRelief(
+            loop, state.getOwnerships(), reports, migrations, standbys::findReadyStandby);
     provisioning =
         new Provisioning(
             loop, membership, proposer, environment.provisioner(), sessions::isConnected);
@@ -194,6 +197,7 @@ final class Leader implements AutoCloseable {
     sessions.broadcastConnectors();
     commands.forEach(this::announceAllocation);
     monitor.recordChanges(commands, changes);
+    relief.recordChanges(commands, changes.routes());
     boolean haveMembersChanged = !changes.members().isEmpty();
     if (haveMembersChanged) {
       changes.members().forEach(detector::watch);
@@ -279,15 +283,23 @@ final class Leader implements AutoCloseable {
     return plan.flushInterval();
   }
 
-  private void recordAbort(ControlMessage.MigrationAborted abort) {
+  @Override
+  public void onMigrationAborted(ControlMessage.MigrationAborted abort) {
     migrations.recordAbort(abort);
   }
 
-  private void recordStandbys(Incarnation worker, List<Route> sources) {
+  @Override
+  public void onOverloaded(Incarnation worker, Duration queueDelay) {
+    relief.relieveWorker(worker, queueDelay);
+  }
+
+  @Override
+  public void onStandbysReady(Incarnation worker, List<Route> sources) {
     standbys.recordReadyStandbys(worker, sources);
   }
 
-  private void recordReport(Incarnation worker, ControlMessage.Report message) {
+  @Override
+  public void onReport(Incarnation worker, ControlMessage.Report message) {
     WorkerReport report = message.report();
     for (int pauseMs : report.migrationPausesMs()) {
       if (usage.recordMigrationPause(pauseMs)) {
@@ -375,11 +387,14 @@ final class Leader implements AutoCloseable {
     }
     loop.whenSucceeded(
         runner.callPlanner(current -> current.plan(nowNanos, snapshot, policy)),
-        newPlan -> adoptPlan(newPlan, unassignedTasks));
+        newPlan -> adoptPlan(newPlan, snapshot, unassignedTasks));
   }
 
-  /** Carries out {@code newPlan}, which was made while {@code unassignedTasks} were assignable. */
-  private void adoptPlan(Plan newPlan, Set<Ownership> unassignedTasks) {
+  /**
+   * Carries out {@code newPlan}, which was made for {@code snapshot} while {@code unassignedTasks}
+   * were assignable.
+   */
+  private void adoptPlan(Plan newPlan, ClusterSnapshot snapshot, Set<Ownership> unassignedTasks) {
     if (isClosed) {
       return;
     }
@@ -388,7 +403,10 @@ final class Leader implements AutoCloseable {
     scaler.adoptPlan(plan);
     recovery.assignTasks(
         listAssignableTasks().stream().filter(unassignedTasks::contains).toList(), plan);
-    migrations.adoptPlacement(plan.placement());
+    // A task that the plan leaves in place may have moved meanwhile, and must not return.
+    var plannedMoves = new HashMap<>(plan.placement());
+    plannedMoves.entrySet().removeAll(snapshot.placement().entrySet());
+    migrations.adoptPlacement(plannedMoves);
     migrations.startMigrations();
     if (isPlanOutdated) {
       requestPlan();
@@ -423,6 +441,7 @@ final class Leader implements AutoCloseable {
         scaler.countStartingWorkers(),
         placement,
         migrationTargets,
+        relief.takeMoves(),
         state.getRateHistory(),
         state.getUnitCosts());
   }

@@ -61,7 +61,7 @@ final class MigrationScheduler {
 
   private final SortedMap<TaskId, Failure> failures = new TreeMap<>();
 
-  private record Move(Route source, Incarnation target) {}
+  private record Move(Route source, Incarnation target, boolean isUrgent) {}
 
   private record Migration(Move move, long attemptId, long deadlineNanos) {}
 
@@ -100,7 +100,7 @@ final class MigrationScheduler {
       NodeId node = placement.get(route.task());
       Incarnation target = node == null ? null : membership.getActiveWorker(node);
       if (target != null && !target.equals(route.owner())) {
-        plannedMoves.add(new Move(route, target));
+        plannedMoves.add(new Move(route, target, /* isUrgent= */ false));
       }
     }
     Comparator<Route> byUrgency =
@@ -155,20 +155,38 @@ final class MigrationScheduler {
     migrations.values().forEach(migration -> moveCounter.accept(migration.move()));
     for (Move move : plannedMoves) {
       Route source = move.source();
-      if (!migrations.containsKey(source.task())
-          && !isBackingOff(source.task())
+      if (isFreeToMove(source)
           && outboundCounts.getOrDefault(source.owner(), 0) < MAX_OUTBOUND_COUNT
           && inboundCounts.getOrDefault(move.target(), 0) < MAX_INBOUND_COUNT
-          && isMovable(source)
           && isListening(move.target())) {
         moveCounter.accept(move);
-        var migration =
-            new Migration(
-                move, loop.getRandom().nextLong(), loop.getNanoTime() + TIMEOUT.toNanos());
-        migrations.put(source.task(), migration);
-        sendRequest(migration);
+        startMigration(move);
       }
     }
+  }
+
+  /** Returns whether {@code source} has fewer migrations than it can serve at once. */
+  boolean canStartUrgentMove(Incarnation source) {
+    return migrations.values().stream()
+            .filter(migration -> migration.move().source().owner().equals(source))
+            .count()
+        < MAX_OUTBOUND_COUNT;
+  }
+
+  boolean isFreeToMove(Route route) {
+    return !migrations.containsKey(route.task()) && !isBackingOff(route.task()) && isMovable(route);
+  }
+
+  /** Starts a move that is not planned. Its task must be {@link #isFreeToMove free to move}. */
+  void startUrgentMove(Route source, Incarnation target) {
+    startMigration(new Move(source, target, /* isUrgent= */ true));
+  }
+
+  private void startMigration(Move move) {
+    var migration =
+        new Migration(move, loop.getRandom().nextLong(), loop.getNanoTime() + TIMEOUT.toNanos());
+    migrations.put(move.source().task(), migration);
+    sendRequest(migration);
   }
 
   private boolean isDraining(Incarnation worker) {
@@ -260,6 +278,7 @@ final class MigrationScheduler {
             source.epoch(),
             migration.move().target(),
             migration.attemptId(),
-            getRemainingTime(migration).toMillis()));
+            getRemainingTime(migration).toMillis(),
+            migration.move().isUrgent()));
   }
 }

@@ -36,8 +36,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -67,10 +65,8 @@ final class Sessions implements Receiver<ControlMessage>, FailureDetector.Messen
   private final ConnectorSupervisor connectors;
   private final ClockRecorder clockRecorder;
   private final ClockQuorum clocks = new ClockQuorum();
-  private final BiConsumer<Incarnation, Report> onReport;
+  private final WorkerListener listener;
   private final Supplier<Duration> flushInterval;
-  private final Consumer<ControlMessage.MigrationAborted> onAbort;
-  private final BiConsumer<Incarnation, List<Route>> onStandbys;
   private final LongSupplier uploadedVersion;
   private final Cancellable timer;
   private final Map<Connection<ControlMessage>, Session> sessions = new LinkedHashMap<>();
@@ -86,6 +82,17 @@ final class Sessions implements Receiver<ControlMessage>, FailureDetector.Messen
   private ControlMessage.SilentNodes silentNodes = new ControlMessage.SilentNodes(List.of());
   private boolean isFlushScheduled;
   private boolean isBroadcastPaused;
+
+  /** Receives what workers say about their tasks. */
+  interface WorkerListener {
+    void onReport(Incarnation worker, Report report);
+
+    void onMigrationAborted(ControlMessage.MigrationAborted abort);
+
+    void onStandbysReady(Incarnation worker, List<Route> sources);
+
+    void onOverloaded(Incarnation worker, Duration queueDelay);
+  }
 
   private static final class Session {
     final Connection<ControlMessage> connection;
@@ -107,9 +114,7 @@ final class Sessions implements Receiver<ControlMessage>, FailureDetector.Messen
       LongSupplier uploadedVersion,
       FailureDetector detector,
       ConnectorSupervisor connectors,
-      BiConsumer<Incarnation, Report> onReport,
-      Consumer<ControlMessage.MigrationAborted> onAbort,
-      BiConsumer<Incarnation, List<Route>> onStandbys,
+      WorkerListener listener,
       Supplier<Duration> flushInterval) {
     this.loop = loop;
     this.state = state;
@@ -118,9 +123,7 @@ final class Sessions implements Receiver<ControlMessage>, FailureDetector.Messen
     this.detector = detector;
     this.connectors = connectors;
     announcedConnectors = connectors.createAnnouncement();
-    this.onReport = onReport;
-    this.onAbort = onAbort;
-    this.onStandbys = onStandbys;
+    this.listener = listener;
     this.flushInterval = flushInterval;
     clockRecorder = new ClockRecorder(loop, state, proposer);
     this.timer = loop.schedulePeriodically(IDLE_TIMEOUT, this::closeIdleSessions);
@@ -265,7 +268,7 @@ final class Sessions implements Receiver<ControlMessage>, FailureDetector.Messen
         scheduleAnswer(session);
       }
       case Report report when session.incarnation != null ->
-          onReport.accept(session.incarnation, report);
+          listener.onReport(session.incarnation, report);
       case ControlMessage.Unreachable report when session.incarnation != null ->
           detector.recordUnreachable(session.incarnation, report);
       case ControlMessage.Suspect(Incarnation replica, long silenceMs)
@@ -273,9 +276,11 @@ final class Sessions implements Receiver<ControlMessage>, FailureDetector.Messen
           detector.recordSuspicion(replica, silenceMs);
       case ControlMessage.ClientActivity activity when session.incarnation != null ->
           detector.getClientReachability().recordActivity(session.incarnation, activity);
-      case ControlMessage.MigrationAborted abort -> onAbort.accept(abort);
+      case ControlMessage.MigrationAborted abort -> listener.onMigrationAborted(abort);
+      case ControlMessage.Overloaded(long queueDelayMs) when session.incarnation != null ->
+          listener.onOverloaded(session.incarnation, Duration.ofMillis(queueDelayMs));
       case ControlMessage.ReadyStandbys(List<Route> sources) when session.incarnation != null ->
-          onStandbys.accept(session.incarnation, sources);
+          listener.onStandbysReady(session.incarnation, sources);
       case ControlMessage.Blocked(String call) when session.incarnation != null ->
           detector.recordBlockingCall(session.incarnation, call);
       case ControlMessage.Problem problem when session.incarnation != null ->

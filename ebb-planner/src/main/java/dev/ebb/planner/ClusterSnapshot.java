@@ -12,6 +12,7 @@ import java.util.Map;
  * @param startingWorkerCount the workers that were requested and have not joined yet
  * @param placement the owner of each task that has a live one
  * @param migrations the target of each migration in progress
+ * @param urgentMoves those that have started since the previous snapshot
  * @param recordedCosts the latest {@link CostModel#toUnitCosts} of any leader, or an empty map
  */
 public record ClusterSnapshot(
@@ -19,12 +20,13 @@ public record ClusterSnapshot(
     int startingWorkerCount,
     Map<TaskId, NodeId> placement,
     Map<TaskId, NodeId> migrations,
+    List<UrgentMove> urgentMoves,
     RateHistory rateHistory,
     Map<String, Double> recordedCosts) {
   /** Describes a cluster that has no history and no migrations. */
   public ClusterSnapshot(
       List<WorkerSlot> workers, int startingWorkerCount, Map<TaskId, NodeId> placement) {
-    this(workers, startingWorkerCount, placement, Map.of(), RateHistory.EMPTY, Map.of());
+    this(workers, startingWorkerCount, placement, Map.of(), List.of(), RateHistory.EMPTY, Map.of());
   }
 
   public List<WorkerSlot> listActiveWorkers() {

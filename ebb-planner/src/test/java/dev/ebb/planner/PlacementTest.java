@@ -150,6 +150,21 @@ class PlacementTest {
     assertThat(countHostedChains(cluster)).isLessThan(7 + HEAVY.chains().size());
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 5})
+  void undoesUrgentMovesOnlyAfterTheSlowdownHasLongPassed(int targetId) {
+    var cluster = createSteadyCluster(HEAVY, 8, 55_000);
+    List<TaskId> tasks = cluster.getWorker(4).listTasks().subList(0, 4);
+
+    tasks.forEach(task -> cluster.moveUrgently(task, targetId));
+    cluster.runAtRate(20, 55_000);
+    int relievedCount = cluster.getWorker(4).listTasks().size();
+    assertThat(cluster.getWorker(targetId).listTasks()).containsAll(tasks);
+
+    cluster.runAtRate(300, 55_000);
+    assertThat(cluster.getWorker(4).listTasks()).hasSizeGreaterThan(relievedCount);
+  }
+
   @Test
   void dividesTheWorkersAgainBeforeTheRateRises() {
     var chains = new ArrayList<>(HEAVY.chains());

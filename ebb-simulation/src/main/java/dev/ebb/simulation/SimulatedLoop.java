@@ -118,6 +118,7 @@ final class SimulatedLoop implements EventLoop {
     if (isStopped) {
       SimulatedLoop.<RuntimeException>throwUnchecked(new ProcessEnd());
     }
+    busyNanos += duration.toNanos();
     scheduler.setRunningHost(machine.getHost());
     setPaused(isPaused);
   }

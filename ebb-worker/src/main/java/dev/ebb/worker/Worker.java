@@ -291,6 +291,7 @@ public final class Worker implements AutoCloseable {
     watchdog.recordTick();
     watermarks.tick();
     standbys.tick();
+    migrations.tick();
     table.tick();
     groupCommit.onTick();
     handoffs.tick();

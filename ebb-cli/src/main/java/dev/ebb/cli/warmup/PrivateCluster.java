@@ -101,7 +101,8 @@ final class PrivateCluster {
                   record.epoch(),
                   target.incarnation,
                   /* attemptId= */ record.epoch(),
-                  /* timeoutMs= */ 10_000);
+                  /* timeoutMs= */ 10_000,
+                  /* isUrgent= */ false);
           listeners.forEach(listener -> listener.onMigrationRequested(request));
         });
   }

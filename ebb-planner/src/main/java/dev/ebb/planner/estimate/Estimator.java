@@ -42,6 +42,7 @@ public final class Estimator {
   private final Map<NodeId, MachineStatistics> machines = new HashMap<>();
   private final Map<NodeId, Estimate.Measurement> measurements = new HashMap<>();
 
+  private final ReliefCorrections corrections = new ReliefCorrections();
   private final NoiseEstimator noiseEstimator = new NoiseEstimator();
   private final TargetLoadEstimator targetLoad = new TargetLoadEstimator();
 
@@ -90,6 +91,7 @@ public final class Estimator {
         task.updateQueueDelay(executionNanos.get(chain), elapsedSeconds);
       }
     }
+    corrections.advanceTime(elapsedSeconds);
     costEstimator.advanceTime(elapsedSeconds);
     costs = costEstimator.fitCosts(executionNanos);
     Placement placement = createPlacement(snapshot, flushInterval);
@@ -105,6 +107,9 @@ public final class Estimator {
   }
 
   public Estimate createEstimate(long nowNanos, ClusterSnapshot snapshot, Duration flushInterval) {
+    if (!snapshot.urgentMoves().isEmpty()) {
+      corrections.addMoves(snapshot.urgentMoves(), createPlacement(snapshot, flushInterval));
+    }
     Placement placement = createPlacement(snapshot, flushInterval);
     // A failover distorts the rates briefly, but a task can wait for its log without end.
     boolean isFailingOver = hasOrphans(snapshot) && orphanSeconds <= Tuning.TRANSIENT_SECONDS;
@@ -159,9 +164,13 @@ public final class Estimator {
 
   private void restartSlowMachines() {
     if (!areManyWorkersSaturated()) {
-      machines.values().stream()
-          .filter(MachineStatistics::isSaturated)
-          .forEach(MachineStatistics::restartMeans);
+      machines.forEach(
+          (node, machine) -> {
+            if (machine.isSaturated()) {
+              machine.restartMeans();
+              corrections.clearLoad(node);
+            }
+          });
     }
   }
 
@@ -349,7 +358,10 @@ public final class Estimator {
             estimateRate()),
         listTaskProfiles(snapshot),
         snapshot.workers().stream()
-            .map(slot -> getMachine(slot.node()).toMachine(slot, costs))
+            .map(
+                slot ->
+                    getMachine(slot.node())
+                        .toMachine(slot, costs, corrections.getLoad(slot.node())))
             .toList(),
         TaskProfile::location);
   }

@@ -102,7 +102,7 @@ final class MachineStatistics {
   }
 
   /** The residual is that of the present costs and speed, so their changes cancel out. */
-  Machine toMachine(WorkerSlot slot, CostModel costs) {
+  Machine toMachine(WorkerSlot slot, CostModel costs, double addedLoad) {
     double speed = getCoreSpeed() * (latest == null ? 1 : latest.getCoreCount());
     double explainedNanos =
         amounts.entrySet().stream()
@@ -110,7 +110,12 @@ final class MachineStatistics {
             .sum();
     double residualLoad = load.computeMean(0) - explainedNanos / Numerics.NANOS_PER_SECOND / speed;
     return new Machine(
-        slot.node(), speed, getCoreSpeed(), residualLoad, slot.diskBytes(), slot.isReleasable());
+        slot.node(),
+        speed,
+        getCoreSpeed(),
+        residualLoad + addedLoad,
+        slot.diskBytes(),
+        slot.isReleasable());
   }
 
   private Stream<DecayingMean> streamMeans() {

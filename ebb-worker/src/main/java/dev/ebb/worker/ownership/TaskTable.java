@@ -77,6 +77,16 @@ public final class TaskTable implements AutoCloseable {
     return List.copyOf(all);
   }
 
+  /** Returns the longest time that a running task's block has waited for the CPU. */
+  public Duration getQueueDelay() {
+    long nowMs = worker.loop().getWallTimeMs();
+    long delayMs = 0;
+    for (OwnedTask owned : tasks.values()) {
+      delayMs = Math.max(delayMs, owned.getTask().getQueueDelayMs(nowMs));
+    }
+    return Duration.ofMillis(delayMs);
+  }
+
   public boolean hasTaskOfChain(int chain) {
     return tasks.keySet().stream().anyMatch(task -> task.chain() == chain);
   }

@@ -274,6 +274,14 @@ public final class Task {
     }
   }
 
+  /** Returns the age of the oldest block, if it waits for nothing but the CPU, or else 0. */
+  public long getQueueDelayMs(long nowMs) {
+    Block next = inbox.peekUnprocessed();
+    return next != null && isRunning() && canProcess()
+        ? inbox.readTimeMs(nowMs) - next.timeMs()
+        : 0;
+  }
+
   public TaskWatermarks getWatermarks() {
     return watermarks;
   }

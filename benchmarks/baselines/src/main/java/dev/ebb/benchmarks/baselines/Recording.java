@@ -66,6 +66,7 @@ final class Recording {
           startingWorkerCount,
           toMap(placement),
           toMap(migrations),
+          List.of(),
           RateHistory.EMPTY,
           Map.of());
     }
