@@ -54,7 +54,7 @@ class BusySourceMigrationTest {
   }
 
   @Test
-  void endsTheWarmUpOfTheTargetOnceTheSourceNearsSaturation() {
+  void endsTheWarmUpOfTheTargetOnlyOnceTheSourceIsSaturated() {
     startOneWorker(1);
     for (SimulatedNode node : cluster.listNodes(node -> node.isWorker() && !isAllocated(node))) {
       node.stop(Machine::crash);
@@ -72,8 +72,11 @@ class BusySourceMigrationTest {
     // Work waits for about a quarter of a second, which is no saturation.
     recordCost = Duration.ofNanos(100_000);
     cluster.getLoop().schedule(Duration.ofMillis(300), () -> recordCost = Duration.ZERO);
-    simulation.runFor(Duration.ofSeconds(3));
+    simulation.runFor(Duration.ofSeconds(2));
+    assertThat(countMigrations()).isZero();
 
+    recordCost = Duration.ofNanos(100_000);
+    simulation.runFor(Duration.ofSeconds(3));
     assertThat(countMigrations()).isPositive();
   }
 

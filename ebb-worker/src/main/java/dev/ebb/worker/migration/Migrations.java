@@ -21,15 +21,18 @@ import org.slf4j.LoggerFactory;
 public final class Migrations implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Migrations.class);
 
-  /** On a ramp, a source whose work waits for this part of a second is late a few seconds later. */
-  private static final double NEAR_SATURATION_FRACTION = 0.05;
+  /**
+   * One task saturates a cold JVM for seconds, so only a source that is late itself ends the
+   * warm-up of a target. Its work waits for this part of a second.
+   */
+  private static final double SATURATION_FRACTION = 0.5;
 
   private final WorkerServices worker;
   private final TaskTable table;
   private final StandbyFeeds feeds;
   private final Map<TaskId, Attempt> attempts = new LinkedHashMap<>();
   private final OverloadDetector overloads;
-  private boolean isNearSaturation;
+  private boolean isSaturated;
 
   public Migrations(WorkerServices worker, TaskTable table, StandbyFeeds feeds) {
     this.worker = worker;
@@ -69,8 +72,7 @@ public final class Migrations implements AutoCloseable {
       attempts.put(request.task(), attempt);
       var migration = new Migration(worker, table, owned, feeds.openFeed(owned, target), attempt);
       attempt.migration = migration;
-      migration.start(
-          Duration.ofMillis(request.timeoutMs()), isNearSaturation || request.isUrgent());
+      migration.start(Duration.ofMillis(request.timeoutMs()), isSaturated || request.isUrgent());
     }
   }
 
@@ -85,11 +87,10 @@ public final class Migrations implements AutoCloseable {
   }
 
   public void observeLoad(WorkerReport report) {
-    isNearSaturation =
-        report.saturatedNanos()
-            > NEAR_SATURATION_FRACTION * report.intervalNanos() * report.coreCount();
+    isSaturated =
+        report.saturatedNanos() > SATURATION_FRACTION * report.intervalNanos() * report.coreCount();
     for (Attempt attempt : attempts.values()) {
-      if (isNearSaturation && attempt.migration != null) {
+      if (isSaturated && attempt.migration != null) {
         attempt.migration.markUrgent();
       }
     }
