@@ -29,26 +29,26 @@ import org.slf4j.LoggerFactory;
 final class OverloadRelief {
   private static final Logger LOG = LoggerFactory.getLogger(OverloadRelief.class);
 
-  /**
-   * No target exceeds this load. With 0.75, a busy cluster had more late windows than without
-   * moves.
-   */
-  private static final double MAX_LOAD = 0.9;
+  /** No target exceeds this load. */
+  private static final double MAX_LOAD = 0.8;
+
+  /** A target must end up this far below its source, since a move itself takes CPU time. */
+  private static final double MIN_GAIN = 0.1;
 
   /** A queue counts as the load that would clear it within this time. */
   private static final double CATCH_UP_MS = 2000;
 
+  /** A longer queue says no more about the time after a move. */
+  private static final double MAX_QUEUE_LOAD = 0.15;
+
   /** A task of less load does not repay its move. */
-  private static final double MIN_TASK_LOAD = 0.015;
+  private static final double MIN_TASK_LOAD = 0.03;
 
-  /** What a further chain costs a worker, in links and commits. */
-  private static final double CHAIN_LOAD = 0.05;
-
-  /** For this time, both ends of a move are catching up, and an overload is likely to last. */
-  private static final long SETTLING_NANOS = Duration.ofMillis(500).toNanos();
-
-  /** A failover's replays and compilations briefly saturate all the workers that share it. */
-  private static final long RECOVERY_NANOS = Duration.ofSeconds(2).toNanos();
+  /**
+   * For this time, the workers of a move or a failover are catching up, and an overload is likely
+   * to return.
+   */
+  private static final long SETTLING_NANOS = Duration.ofSeconds(2).toNanos();
 
   /** {@code taskLoad} is a fraction of the source, and {@code targetLoad} includes the task. */
   private record Candidate(Route route, Incarnation target, double taskLoad, double targetLoad) {}
@@ -78,14 +78,15 @@ final class OverloadRelief {
   }
 
   void relieveWorker(Incarnation source, Duration queueDelay) {
-    excludedTargets.addWorker(source, SETTLING_NANOS);
+    excludedTargets.addWorker(source);
     WorkerReport report = reports.getWorkerReport(source);
     if (report == null || excludedSources.containsWorker(source)) {
       return;
     }
-    double sourceLoad = loads.getWorkerLoad(source) + queueDelay.toMillis() / CATCH_UP_MS;
+    double sourceLoad =
+        loads.getWorkerLoad(source) + Math.min(queueDelay.toMillis() / CATCH_UP_MS, MAX_QUEUE_LOAD);
     while (true) {
-      Candidate move = findBestCandidate(source, report, Math.min(sourceLoad, MAX_LOAD));
+      Candidate move = findBestCandidate(source, report, Math.min(sourceLoad - MIN_GAIN, MAX_LOAD));
       if (move == null || !migrations.canStartUrgentMove(source)) {
         return;
       }
@@ -105,8 +106,8 @@ final class OverloadRelief {
     routes.forEach(route -> loads.moveTask(route.task(), route.owner()));
     for (Command command : commands) {
       if (command instanceof Command.AssignTask(_, _, Incarnation successor)) {
-        excludedSources.addWorker(successor, RECOVERY_NANOS);
-        excludedTargets.addWorker(successor, RECOVERY_NANOS);
+        excludedSources.addWorker(successor);
+        excludedTargets.addWorker(successor);
       }
     }
   }
@@ -123,8 +124,9 @@ final class OverloadRelief {
   private void startMove(Route route, Incarnation target) {
     migrations.startUrgentMove(route, target);
     loads.moveTask(route.task(), target);
-    excludedSources.addWorker(route.owner(), SETTLING_NANOS);
-    excludedSources.addWorker(target, SETTLING_NANOS);
+    excludedSources.addWorker(route.owner());
+    excludedSources.addWorker(target);
+    excludedTargets.addWorker(target);
     moves.add(new UrgentMove(route.task(), route.owner().node(), target.node()));
   }
 
@@ -148,21 +150,22 @@ final class OverloadRelief {
     if (target == null || report == null || excludedTargets.containsWorker(target)) {
       return null;
     }
+    // A further chain would cost the target its compilation, and all workers a link.
+    if (report.tasks().stream().noneMatch(other -> other.task().chain() == route.task().chain())) {
+      return null;
+    }
     double coreLoad = loads.getTaskLoad(route.task());
-    boolean hostsChain =
-        report.tasks().stream().anyMatch(other -> other.task().chain() == route.task().chain());
-    double targetLoad =
-        loads.getWorkerLoad(target) + coreLoad / report.coreCount() + (hostsChain ? 0 : CHAIN_LOAD);
+    double targetLoad = loads.getWorkerLoad(target) + coreLoad / report.coreCount();
     // A task runs on one core, however many its worker has.
     return new Candidate(route, target, coreLoad / sourceCoreCount, Math.max(targetLoad, coreLoad));
   }
 
-  /** A set of workers, each of which expires. */
+  /** A set of workers, each of which expires after {@link #SETTLING_NANOS}. */
   private final class Exclusions {
     private final Map<Incarnation, Long> endTimes = new HashMap<>();
 
-    void addWorker(Incarnation worker, long durationNanos) {
-      endTimes.merge(worker, loop.getNanoTime() + durationNanos, Math::max);
+    void addWorker(Incarnation worker) {
+      endTimes.put(worker, loop.getNanoTime() + SETTLING_NANOS);
     }
 
     boolean containsWorker(Incarnation worker) {

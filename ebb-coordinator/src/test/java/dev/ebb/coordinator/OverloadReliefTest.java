@@ -61,7 +61,7 @@ class OverloadReliefTest {
 
   @Test
   void movesATaskToTheStandbyWithTheMostRoomAndTellsThePlanner() {
-    reportLoads(0.8, 0.55, 0.5);
+    reportLoads(0.8, 0.5, 0.45);
     standbys.put(new TaskId(0, 1), B);
     standbys.put(new TaskId(0, 2), C);
 
@@ -75,11 +75,11 @@ class OverloadReliefTest {
 
   @ParameterizedTest(name = "{0}")
   @CsvSource({
-    "a short queue among equal workers, 0.55, 0.55, 100, 0",
-    "a long queue among equal workers, 0.55, 0.55, 300, 1",
-    "a target without room, 1, 0.75, 500, 0",
-    "a target with room for two, 1, 0.4, 500, 2",
-    "an idle target, 1, 0.1, 500, 3"
+    "a long queue among equal workers, 0.55, 0.55, 2000, 0",
+    "a short queue of a slightly busier worker, 0.7, 0.55, 60, 0",
+    "a long queue of that worker, 0.7, 0.55, 300, 1",
+    "a target without room, 1, 0.65, 500, 0",
+    "an idle target, 1, 0.1, 500, 1"
   })
   void movesOnlyWhatLowersTheHigherLoad(
       String description, double sourceLoad, double targetLoad, int queueDelayMs, int moveCount) {
@@ -93,8 +93,8 @@ class OverloadReliefTest {
 
   @Test
   void takesNoSingleQuietSecondForRoom() {
-    reportLoads(0.9, 0.9, 0.7);
-    reportLoads(0.9, 0.5, 0.7);
+    reportLoads(0.9, 0.8, 0.7);
+    reportLoads(0.9, 0.4, 0.7);
     placeStandbys(A, B);
 
     relief.relieveWorker(A, Duration.ofMillis(100));
@@ -104,11 +104,12 @@ class OverloadReliefTest {
 
   @Test
   void countsAMovedTaskOnItsTargetBeforeAnyReport() {
-    reportLoads(0.8, 0.8, 0.55);
+    reportLoads(0.8, 0.8, 0.5);
     placeStandbys(A, C);
     placeStandbys(B, C);
 
     relief.relieveWorker(A, Duration.ofMillis(60));
+    simulation.runFor(Duration.ofSeconds(3));
     relief.relieveWorker(B, Duration.ofMillis(60));
 
     assertThat(requests).hasSize(1);
@@ -134,11 +135,11 @@ class OverloadReliefTest {
     relief.relieveWorker(A, Duration.ofMillis(60));
     standbys.put(new TaskId(0, 2), C);
 
-    simulation.runFor(Duration.ofMillis(300));
+    simulation.runFor(Duration.ofMillis(1100));
     relief.relieveWorker(A, Duration.ofMillis(60));
     assertThat(requests).hasSize(1);
 
-    simulation.runFor(Duration.ofMillis(300));
+    simulation.runFor(Duration.ofMillis(1100));
     relief.relieveWorker(A, Duration.ofMillis(60));
     assertThat(requests).hasSize(2);
   }

@@ -150,9 +150,9 @@ class PlacementTest {
     assertThat(countHostedChains(cluster)).isLessThan(7 + HEAVY.chains().size());
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {0, 5})
-  void undoesUrgentMovesOnlyAfterTheSlowdownHasLongPassed(int targetId) {
+  @Test
+  void undoesUrgentMovesOnlyAfterTheSlowdownHasLongPassed() {
+    int targetId = 5;
     var cluster = createSteadyCluster(HEAVY, 8, 55_000);
     List<TaskId> tasks = cluster.getWorker(4).listTasks().subList(0, 4);
 

@@ -3,8 +3,6 @@ package dev.ebb.planner.optimize;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.planner.ClusterSnapshot;
-import dev.ebb.planner.Numerics;
-import dev.ebb.planner.Tuning;
 import dev.ebb.planner.WorkerSlot;
 import dev.ebb.planner.forecast.Forecast;
 import dev.ebb.planner.model.Bin;
@@ -60,19 +58,11 @@ public final class Optimizer {
 
   private final CostChangeDetector costChange = new CostChangeDetector();
   private final ScaleInGuard scaleInGuard = new ScaleInGuard();
-
-  /** The recent urgent moves, each of which may have given its target a further chain. */
-  private double urgentMoveCount;
-
   private boolean hasMeasurements;
   private int workerCount;
 
   public Solution solveProblem(Problem problem) {
     ClusterSnapshot snapshot = problem.snapshot();
-    urgentMoveCount =
-        snapshot.urgentMoves().size()
-            + urgentMoveCount
-                * Numerics.computeDecay(problem.elapsedSeconds(), Tuning.PAYBACK_SECONDS);
     if (!hasMeasurements) {
       workerCount =
           Math.max(
@@ -154,8 +144,7 @@ public final class Optimizer {
     candidates.add(new Candidate(Action.REBALANCE, placement, rebalanced));
     // The arrival of a worker repacks the tasks anyway.
     if (problem.snapshot().startingWorkerCount() == 0
-        && (rebalanced.countSurplusHosts() > Math.round(urgentMoveCount)
-            || Objective.hasOverloadedBin(rebalanced))) {
+        && (rebalanced.countSurplusHosts() > 0 || Objective.hasOverloadedBin(rebalanced))) {
       Placement packed = Candidates.packWorkers(placement, placement.countBins());
       candidates.add(new Candidate(Action.REPACK, rebalanced, packed));
     }
