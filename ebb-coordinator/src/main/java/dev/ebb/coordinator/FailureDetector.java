@@ -206,24 +206,31 @@ final class FailureDetector implements AutoCloseable {
   /** A writer notices a failure within a tick, and also knows what preceded this leader's term. */
   void recordSuspicion(Incarnation replica, long silenceMs) {
     Liveness node = nodes.get(replica);
-    if (node == null || node.isSuspected) {
+    if (node == null) {
       return;
     }
+    boolean isFirst = !node.isSuspected;
     node.isSuspected = true;
-    if (clockMs >= node.warmUpEndMs) {
+    if (isFirst && clockMs >= node.warmUpEndMs) {
       node.probeDeadlineMs = clockMs + PROBE_TIMEOUT_MS;
+      node.silenceStartMs = Long.MAX_VALUE;
+    }
+    // The first writer to report may have been the last one to notice.
+    if (node.probeDeadlineMs != Long.MAX_VALUE) {
       long missedHeartbeatMs = node.lastMessageMs + ControlMessage.HEARTBEAT_INTERVAL.toMillis();
-      node.silenceStartMs =
+      long startMs =
           node.hasSentMessage
               ? Math.clamp(clockMs - silenceMs, node.lastMessageMs, missedHeartbeatMs)
               : clockMs - silenceMs;
+      node.silenceStartMs = Math.min(node.silenceStartMs, startMs);
       node.deadlineMs =
           Math.min(
               node.deadlineMs,
-              Math.max(
-                  node.silenceStartMs + CONFIRMED_SILENCE_TIMEOUT_MS, clockMs + PROBE_TIMEOUT_MS));
+              Math.max(node.silenceStartMs + CONFIRMED_SILENCE_TIMEOUT_MS, node.probeDeadlineMs));
     }
-    probeNode(replica);
+    if (isFirst) {
+      probeNode(replica);
+    }
   }
 
   void recordUnreachable(Incarnation source, ControlMessage.Unreachable report) {
@@ -388,7 +395,7 @@ final class FailureDetector implements AutoCloseable {
     nodes.forEach(
         (incarnation, node) -> {
           if (!zone.isEmpty()
-              && node.lastMessageMs <= startMs
+              && (!node.hasSentMessage || node.lastMessageMs <= startMs)
               && zone.equals(getZoneName(incarnation))) {
             recordSuspicion(incarnation, clockMs - startMs);
           }
