@@ -79,9 +79,6 @@ public final class Tuning {
    */
   public static final double OUTPUT_HEADROOM = 0.1;
 
-  /** The most outputs that one worker's tasks of a chain may carry, as its failure stalls them. */
-  public static final double MAX_OUTPUT_SHARE = 0.55;
-
   /** The price, in workers, of a chain on a worker that a packing would not give it. */
   public static final double SURPLUS_HOST_PRICE = 0.2;
 

@@ -165,16 +165,6 @@ class PlacementTest {
     assertThat(cluster.getWorker(4).listTasks()).hasSizeGreaterThan(relievedCount);
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {3, 6, 12})
-  void givesNoWorkerMostOfTheOutputs(int workerCount) {
-    var cluster = createSteadyCluster(HEAVY, workerCount, 7_000 * workerCount);
-
-    assertThat(cluster.workers.values())
-        .allMatch(worker -> worker.getChainShare(HEAVY.outputChain()) < 0.56);
-    assertThat(cluster.runAtRate(120, 7_000 * workerCount).countMoves()).isZero();
-  }
-
   @Test
   void dividesTheWorkersAgainBeforeTheRateRises() {
     var chains = new ArrayList<>(HEAVY.chains());

@@ -12,7 +12,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** An assignment of tasks to real or hypothetical workers, with the loads that it would cause. */
@@ -241,38 +240,7 @@ public final class Placement {
 
   /** Counts the pairs of a chain and a bin beyond those of chains that share only boundaries. */
   public int countSurplusHosts() {
-    long boundaryCount =
-        hostCounts.length
-            - 1
-            + IntStream.range(0, hostCounts.length).filter(this::isSplitByShare).count();
-    return (int) Math.max(0, Arrays.stream(hostCounts).sum() - (bins.size() + boundaryCount));
-  }
-
-  /** Returns the share of {@code chain} that one bin may have, unless it is a single task's. */
-  public double computeMaxShare(int chain) {
-    double outputShare = model.getChains().get(chain).outputShare();
-    // With two workers, any limit would keep the faster one from taking more.
-    return bins.size() > 2 && outputShare > Tuning.MAX_OUTPUT_SHARE
-        ? Tuning.MAX_OUTPUT_SHARE / outputShare
-        : Double.POSITIVE_INFINITY;
-  }
-
-  /** Returns whether a bin may take {@code task} in addition to its other tasks. */
-  public boolean hasSpaceFor(TaskProfile task, Bin bin) {
-    int chain = task.getChain();
-    return bin.hasSpaceFor(task)
-        && (!bin.hostsChain(chain) || bin.shares[chain] + task.share() <= computeMaxShare(chain));
-  }
-
-  /** Returns whether {@link #computeMaxShare} is less than one bin would take of {@code chain}. */
-  public boolean isSplitByShare(int chain) {
-    double totalWork = tasks.stream().mapToDouble(model::computeWork).sum();
-    double chainWork =
-        tasks.stream()
-            .filter(task -> task.getChain() == chain)
-            .mapToDouble(model::computeWork)
-            .sum();
-    return computeMaxShare(chain) * chainWork < totalWork / bins.size();
+    return Math.max(0, Arrays.stream(hostCounts).sum() - (bins.size() + hostCounts.length - 1));
   }
 
   private static double findLargestWork(List<TaskProfile> tasks, LoadModel model) {

@@ -96,7 +96,7 @@ final class Balancer {
             - work / target.getMachine().speed();
     boolean mayRemoveLinks = source.countTasks(task.getChain()) == 1;
     return source.countTasks() > 1
-        && placement.hasSpaceFor(task, target)
+        && target.hasSpaceFor(task)
         && ((gain > price && gap > Tuning.LOAD_TOLERANCE)
             || mayRemoveLinks
             || source.getDiskUse() > Tuning.TARGET_DISK_USE);

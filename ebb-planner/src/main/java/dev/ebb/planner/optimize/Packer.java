@@ -4,13 +4,10 @@ import dev.ebb.planner.Numerics;
 import dev.ebb.planner.model.Bin;
 import dev.ebb.planner.model.Placement;
 import dev.ebb.planner.model.TaskProfile;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 
@@ -28,7 +25,6 @@ final class Packer {
   private final Placement placement;
   private final double[] chainWork;
   private final List<Packing.Chain> sinksFirst;
-  private final Map<Bin, List<TaskProfile>> reservedTasks = new LinkedHashMap<>();
 
   Packer(Placement placement) {
     this.placement = placement;
@@ -37,7 +33,10 @@ final class Packer {
       chainWork[task.getChain()] += placement.getModel().computeWork(task);
     }
     sinksFirst =
-        IntStream.range(0, chainWork.length).mapToObj(this::prepareChain).toList().reversed();
+        IntStream.range(0, chainWork.length)
+            .mapToObj(chain -> new Packing.Chain(chain, listLargestFirst(chain), rankBins(chain)))
+            .toList()
+            .reversed();
   }
 
   /** Assigns all tasks, by the {@link Packing} with the lowest utilization. */
@@ -47,7 +46,7 @@ final class Packer {
     double sufficient = MAX_UTILIZATION;
     while (sufficient > UTILIZATION_PRECISION * tooLow) {
       double utilization = Math.sqrt(tooLow * sufficient);
-      var packing = new Packing(placement, utilization, reservedTasks);
+      var packing = new Packing(placement, utilization);
       if (sinksFirst.stream().allMatch(packing::tryAddChain)) {
         best = Optional.of(packing);
         sufficient = utilization;
@@ -66,34 +65,6 @@ final class Packer {
         .filter(bin -> bin.countTasks() > 1)
         .max(Comparator.comparingDouble(placement::predictLoad))
         .ifPresent(bin -> placement.assignTask(Collections.max(bin.listTasks(), byWork), target));
-  }
-
-  /** Of a chain that one bin would hold too much of, it reserves the excess on a second one. */
-  private Packing.Chain prepareChain(int chain) {
-    List<TaskProfile> tasks = listLargestFirst(chain);
-    List<Bin> bins = rankBins(chain);
-    if (!placement.isSplitByShare(chain) || tasks.size() < 2) {
-      return new Packing.Chain(chain, tasks, bins);
-    }
-    Bin second =
-        Collections.max(
-            bins.subList(1, bins.size()),
-            Comparator.<Bin>comparingInt(bin -> bin.countTasks(chain))
-                .thenComparing(bin -> !bin.getMachine().isReleasable()));
-    var remaining = new ArrayList<>(tasks);
-    double maxShare = placement.computeMaxShare(chain);
-    double reservedShare = 0;
-    for (TaskProfile task :
-        tasks.stream().sorted(Comparator.comparing(each -> !each.isLocatedOn(second))).toList()) {
-      if ((task.isLocatedOn(second) || 1 - reservedShare > maxShare)
-          && reservedShare + task.share() <= maxShare) {
-        reservedShare += task.share();
-        remaining.remove(task);
-        reservedTasks.computeIfAbsent(second, _ -> new ArrayList<>()).add(task);
-      }
-    }
-    return new Packing.Chain(
-        chain, remaining, bins.stream().filter(bin -> !bin.equals(second)).toList());
   }
 
   private List<TaskProfile> listLargestFirst(int chain) {

@@ -24,7 +24,6 @@ final class Packing {
   record Chain(int number, List<TaskProfile> tasks, List<Bin> bins) {}
 
   private final Placement placement;
-  private final Map<Bin, List<TaskProfile>> reservedTasks;
   private final LoadModel model;
   private final double loadLimit;
   private final double diskUseLimit;
@@ -36,8 +35,7 @@ final class Packing {
   private final Map<Bin, Host> lastHostsByBin = new LinkedHashMap<>();
 
   /** A {@code utilization} below 1 raises the rate, and one above 1 raises the limits. */
-  Packing(Placement placement, double utilization, Map<Bin, List<TaskProfile>> reservedTasks) {
-    this.reservedTasks = reservedTasks;
+  Packing(Placement placement, double utilization) {
     this.placement = placement;
     LoadModel present = placement.getModel();
     model = present.withRate(present.getRate() / Math.min(1, utilization));
@@ -78,12 +76,10 @@ final class Packing {
         break;
       }
     }
-    hostCounts[chain.number()] += placement.isSplitByShare(chain.number()) ? 1 : 0;
     return displacedTasks.isEmpty();
   }
 
   void assignTasks() {
-    reservedTasks.forEach((bin, tasks) -> tasks.forEach(task -> placement.assignTask(task, bin)));
     hosts.forEach(host -> host.tasks.forEach(task -> placement.assignTask(task, host.bin)));
   }
 
@@ -96,26 +92,10 @@ final class Packing {
         .ifPresent(host -> candidates.put(host.bin, host));
     for (Bin bin : chain.bins()) {
       if (!lastHostsByBin.containsKey(bin)) {
-        candidates.put(bin, createFirstHost(bin, chain.number()));
+        candidates.put(bin, new Host(bin, chain.number(), new BitSet(), 0, 0));
       }
     }
     return candidates;
-  }
-
-  private Host createFirstHost(Bin bin, int chain) {
-    var chains = new BitSet();
-    double load = 0;
-    long stateBytes = 0;
-    for (TaskProfile task : reservedTasks.getOrDefault(bin, List.of())) {
-      chains.set(task.getChain());
-      load += computeLoad(task, bin);
-      stateBytes += task.stateBytes();
-    }
-    return new Host(bin, chain, chains, load, stateBytes);
-  }
-
-  private double computeLoad(TaskProfile task, Bin bin) {
-    return model.computeWork(task) / bin.getMachine().speed() + model.computeHeadroom(task);
   }
 
   /** The tasks of one chain in one bin. The totals include the bin's earlier chains. */
@@ -180,7 +160,7 @@ final class Packing {
     }
 
     private double computeLoad(TaskProfile task) {
-      return Packing.this.computeLoad(task, bin);
+      return model.computeWork(task) / bin.getMachine().speed() + model.computeHeadroom(task);
     }
   }
 }
