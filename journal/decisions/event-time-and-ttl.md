@@ -27,7 +27,7 @@ leave results that no set of inputs explains, and the simulation's checker could
 
 A deadline stored with each value would add a check to each read, and would delete nothing that is never read again.
 Deleting at the start of each block makes reads free, and `size()` right. The deletion works on raw bytes, because
-after a restart a descriptor is unknown until user code names it.
+after a restart a descriptor is unknown until user code names it. This was [later replaced](state-kinds.md).
 
 ## The test driver
 
