@@ -74,6 +74,7 @@ public record ClusterStatus(
   /**
    * One member. Nodes that were released and have stopped are left out.
    *
+   * @param workerPid the process that runs user code: a child of {@code pid} on a coordinator
    * @param roles "coordinator", "worker" or both
    * @param state "standby", "active", "unreachable", "draining", "drained" or "fenced"
    * @param load the fraction of the time that the worker's loop was busy
@@ -81,6 +82,7 @@ public record ClusterStatus(
   public record Node(
       int id,
       long pid,
+      @Nullable Long workerPid,
       List<String> roles,
       String state,
       int tasks,

@@ -30,7 +30,9 @@ final class CoordinatorChanges {
       statuses.put(
           member.getNodeId(),
           createStatus(
-              member.getNodeId(), member.descriptor().address(), CoordinatorStatus.NOT_ADDED));
+              member.getNodeId(),
+              member.descriptor().getMainAddress(),
+              CoordinatorStatus.NOT_ADDED));
     }
     consensus
         .getMembers()
@@ -52,7 +54,7 @@ final class CoordinatorChanges {
             "cannot add %s: it has not joined the cluster with '--roles coordinator'"
                 .formatted(node));
       }
-      members.put(node, member.descriptor().address());
+      members.put(node, member.descriptor().getMainAddress());
     }
     return consensus.changeMembers(members);
   }

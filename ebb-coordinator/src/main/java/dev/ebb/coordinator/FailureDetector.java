@@ -369,7 +369,7 @@ final class FailureDetector implements AutoCloseable {
   /** A leader that is cut off could not seal its own log, or reach its tasks' next owners. */
   private void handOverIfLocal(Incarnation cutOffNode) {
     Member cutOff = Objects.requireNonNull(membership.getMember(cutOffNode.node()));
-    if (cutOff.descriptor().address().equals(network.getAddress())) {
+    if (cutOff.descriptor().getMainAddress().equals(network.getAddress())) {
       var successors = new TreeMap<NodeId, List<NodeId>>();
       membership.getMembers().stream()
           .filter(member -> member.descriptor().isCoordinator())

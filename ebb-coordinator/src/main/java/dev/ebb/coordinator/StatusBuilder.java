@@ -179,12 +179,13 @@ final class StatusBuilder {
     WorkerReport report = reports.getWorkerReport(member.getIncarnation());
     return new ClusterStatus.Node(
         member.getNodeId().value(),
-        descriptor.processId(),
+        descriptor.getMainProcessId(),
+        descriptor.isWorker() ? descriptor.processId() : null,
         roles,
         describeState(member),
         taskCounts.getOrDefault(member.getIncarnation(), 0),
         descriptor.dataDirectory(),
-        descriptor.address().toString(),
+        descriptor.getMainAddress().toString(),
         member.getNodeId().equals(leader),
         report == null
             ? 0

@@ -102,11 +102,11 @@ class FailingRecordIT {
 
   @Test
   void completesASlowRecordWithoutARestart() throws Exception {
-    List<String> pids = ebb.fetchStatus().findValuesAsString("pid");
+    List<String> pids = ebb.fetchStatus().findValuesAsString("worker_pid");
     sendCompletingCommand("slow");
 
     verifyOutputs();
-    assertThat(ebb.fetchStatus().findValuesAsString("pid")).isEqualTo(pids);
+    assertThat(ebb.fetchStatus().findValuesAsString("worker_pid")).isEqualTo(pids);
   }
 
   @ParameterizedTest(name = "{0}")
@@ -118,6 +118,7 @@ class FailingRecordIT {
     "link, OutOfMemoryError"
   })
   void stopsOneTaskUntilItsRecordIsSkipped(String command, String reason) throws Exception {
+    List<String> coordinatorPids = ebb.fetchStatus().findValuesAsString("pid");
     sendFailingCommand(command);
 
     await()
@@ -141,15 +142,16 @@ class FailingRecordIT {
     ebb.runEbb("skip", wait.split(" ", 2)[0], ebb.getUrlOption());
     sendCompletingCommand("next");
     verifyOutputs();
+    assertThat(ebb.fetchStatus().findValuesAsString("pid")).isEqualTo(coordinatorPids);
   }
 
   @Test
   void makesStackOverflowsDeadLettersAndReplaysThem() throws Exception {
-    List<String> pids = ebb.fetchStatus().findValuesAsString("pid");
+    List<String> pids = ebb.fetchStatus().findValuesAsString("worker_pid");
     sendFailingCommand("regex");
     sendCompletingCommand("next");
     verifyOutputs();
-    assertThat(ebb.fetchStatus().findValuesAsString("pid")).isEqualTo(pids);
+    assertThat(ebb.fetchStatus().findValuesAsString("worker_pid")).isEqualTo(pids);
 
     // An overflow within the store restarts the worker, so the first of these is replayed.
     sendFailingCommand("regex");

@@ -198,7 +198,7 @@ class UpgradeIT {
     String pid =
         JsonMapper.shared()
             .readTree(ebb.runEbb("status", "--json", ebb.getUrlOption()))
-            .at("/nodes/0/pid")
+            .at("/nodes/0/worker_pid")
             .asString();
     String jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd").toString();
     new ProcessBuilder(jcmd, pid, "GC.run").start().waitFor();

@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -44,13 +45,19 @@ final class ProcessTree {
     return findDescendants().stream().filter(process -> process.pid() == pid).findAny();
   }
 
-  /** Sends a signal that Java has no call for. Returns false if {@code pid} is no descendant. */
+  /**
+   * Sends a signal that Java has no call for to {@code pid} and its children, as a coordinator's
+   * worker is one. Returns false if {@code pid} is no descendant.
+   */
   boolean signalDescendant(long pid, String signal) {
-    if (findDescendants().stream().noneMatch(process -> process.pid() == pid)) {
+    ProcessHandle target = findDescendant(pid).orElse(null);
+    if (target == null) {
       return false;
     }
+    var command = new ArrayList<>(List.of("kill", "-" + signal, Long.toString(pid)));
+    target.children().forEach(child -> command.add(Long.toString(child.pid())));
     try {
-      Process kill = new ProcessBuilder("kill", "-" + signal, Long.toString(pid)).start();
+      Process kill = new ProcessBuilder(command).start();
       return kill.onExit().join().exitValue() == 0;
     } catch (IOException e) {
       throw new UncheckedIOException("cannot send SIG" + signal + " to process " + pid, e);

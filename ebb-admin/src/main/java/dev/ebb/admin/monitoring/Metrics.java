@@ -6,9 +6,6 @@ import dev.ebb.coordinator.ClusterOverview;
 import dev.ebb.coordinator.ClusterOverview.Chain;
 import dev.ebb.coordinator.ClusterStatus;
 import dev.ebb.coordinator.ConnectorStatus;
-import java.lang.management.GarbageCollectorMXBean;
-import java.lang.management.ManagementFactory;
-import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,19 +19,17 @@ final class Metrics {
 
   static void addProcess(PrometheusText text, boolean isReady) {
     text.add("ready", "Whether /ready succeeds.", isReady ? 1 : 0);
+    addUsage(text, "process", ProcessUsage.measure());
+  }
+
+  /** {@code prefix} starts the names, and says which process they describe. */
+  static void addUsage(PrometheusText text, String prefix, ProcessUsage usage) {
+    text.add(prefix + "_cpu_seconds_total", "The user and system time.", usage.cpuMs() / 1e3);
+    text.add(prefix + "_heap_bytes", "The Java heap in use.", (double) usage.heapBytes());
     text.add(
-        "process_cpu_seconds_total",
-        "The user and system time of this process.",
-        ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toMillis() / 1e3);
-    text.add(
-        "process_heap_bytes",
-        "The Java heap in use.",
-        (double) ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed());
-    long collectionMs =
-        ManagementFactory.getGarbageCollectorMXBeans().stream()
-            .mapToLong(GarbageCollectorMXBean::getCollectionTime)
-            .sum();
-    text.add("process_gc_seconds_total", "The time of garbage collections.", collectionMs / 1e3);
+        prefix + "_gc_seconds_total",
+        "The time of garbage collections.",
+        usage.collectionMs() / 1e3);
   }
 
   static void addCluster(PrometheusText text, ClusterOverview overview) {

@@ -56,6 +56,8 @@ public final class MonitoringRoutes {
   private static Response exportMetrics(Observable subject) {
     var text = new PrometheusText();
     Metrics.addProcess(text, awaitResult(subject.findReadinessProblem()).isEmpty());
+    awaitResult(subject.findWorkerUsage())
+        .ifPresent(usage -> Metrics.addUsage(text, "worker_process", usage));
     awaitResult(subject.findOverview()).ifPresent(overview -> Metrics.addCluster(text, overview));
     return Response.create(HttpURLConnection.HTTP_OK, PrometheusText.CONTENT_TYPE, text.toString());
   }

@@ -12,6 +12,11 @@ public interface Observable {
   /** Returns why it cannot serve, or nothing if it is ready. */
   CompletableFuture<Optional<String>> findReadinessProblem();
 
+  /** Returns the usage of this process's child, if that runs its worker. */
+  default CompletableFuture<Optional<ProcessUsage>> findWorkerUsage() {
+    return CompletableFuture.completedFuture(Optional.empty());
+  }
+
   /** Returns the cluster's overview, if this process is the one that exports its metrics. */
   CompletableFuture<Optional<ClusterOverview>> findOverview();
 }

@@ -17,6 +17,9 @@ public final class ArgumentsFile {
   private static final String OPTION_PREFIX = "--arguments-file=";
   private static final Codec<List<String>> CODEC = Codecs.ofList(Codecs.STRING);
 
+  /** Stands for the result of {@link #encodeArguments}, which a child reads from a pipe. */
+  public static final String STANDARD_INPUT_ARGUMENT = OPTION_PREFIX + "/dev/stdin";
+
   private ArgumentsFile() {}
 
   /** Replaces {@code file}, and returns the argument that stands for {@code arguments}. */
@@ -24,8 +27,12 @@ public final class ArgumentsFile {
     Files.deleteIfExists(file);
     Files.createFile(
         file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-    Files.write(file, CODEC.toByteArray(arguments));
+    Files.write(file, encodeArguments(arguments));
     return OPTION_PREFIX + file;
+  }
+
+  public static byte[] encodeArguments(List<String> arguments) {
+    return CODEC.toByteArray(arguments);
   }
 
   /** Replaces each result of {@link #writeArguments} in {@code arguments} by its file's content. */

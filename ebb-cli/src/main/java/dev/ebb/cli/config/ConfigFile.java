@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.MissingParameterException;
@@ -75,6 +76,16 @@ public final class ConfigFile {
     }
     expanded.addAll(arguments.subList(nameCount, arguments.size()));
     return expanded;
+  }
+
+  /** Returns the result of {@link #expandArguments} without the file, which may change later. */
+  public static List<String> removeOption(List<String> expanded) {
+    return IntStream.range(0, expanded.size())
+        .filter(index -> index == 0 || !expanded.get(index - 1).equals(OPTION_NAME))
+        .mapToObj(expanded::get)
+        .filter(
+            argument -> !argument.equals(OPTION_NAME) && !argument.startsWith(OPTION_NAME + "="))
+        .toList();
   }
 
   /** Checks the keys of other commands too, so that any command finds a mistake in the file. */

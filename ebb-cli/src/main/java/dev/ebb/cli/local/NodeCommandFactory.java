@@ -1,9 +1,8 @@
 package dev.ebb.cli.local;
 
+import dev.ebb.cli.options.JavaCommand;
 import dev.ebb.cluster.Address;
 import dev.ebb.cluster.NodeId;
-import java.lang.management.ManagementFactory;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -22,19 +21,13 @@ record NodeCommandFactory(
     int minWorkers,
     int kafkaPort,
     String argumentsFileOption) {
-  /** Named as text, since the entry point depends on this package. */
-  private static final String MAIN_CLASS = "dev.ebb.cli.Main";
-
   List<String> createCommand(NodeId node, Address supervisorAddress) {
-    var command = new ArrayList<String>();
-    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
     // A node has one busy loop, so the JVM should not size its thread pools for the whole machine.
-    command.add("-XX:ActiveProcessorCount=1");
+    var jvmOptions = new ArrayList<>(List.of("-XX:ActiveProcessorCount=1"));
     Arrays.stream(System.getenv().getOrDefault("EBB_NODE_JAVA_OPTIONS", "").split("\\s+"))
         .filter(option -> !option.isEmpty())
-        .forEach(command::add);
-    command.addAll(List.of("-cp", System.getProperty("java.class.path"), MAIN_CLASS, "node"));
+        .forEach(jvmOptions::add);
+    List<String> command = JavaCommand.createNodeCommand(jvmOptions);
 
     Address coordinator = coordinators.get(node);
     command.add("--id=" + node.value());

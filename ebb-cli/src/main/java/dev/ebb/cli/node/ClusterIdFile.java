@@ -32,6 +32,12 @@ final class ClusterIdFile implements ClusterIdentity {
     }
   }
 
+  /** Like {@link #storeClusterId}, in a process whose parent writes the file. */
+  void adoptClusterId(String joinedClusterId) {
+    checkClusterId(joinedClusterId);
+    clusterId = joinedClusterId;
+  }
+
   /** Stores {@code joinedClusterId}, or throws if the directory belongs to another cluster. */
   void storeClusterId(String joinedClusterId) throws IOException {
     checkClusterId(joinedClusterId);

@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,8 +21,14 @@ final class GracefulShutdown implements AutoCloseable {
 
   private final CompletableFuture<Void> cancelled = new CompletableFuture<>();
 
-  void install(Node node, Duration timeout) {
-    Runtime.getRuntime().addShutdownHook(new Thread(() -> leaveCluster(node, timeout), "shutdown"));
+  /** {@code cleanup} runs after {@code departure} has ended, timed out or been cancelled. */
+  void install(Supplier<CompletableFuture<Void>> departure, Duration timeout, Runnable cleanup) {
+    Runnable hook =
+        () -> {
+          leaveCluster(departure, timeout);
+          cleanup.run();
+        };
+    Runtime.getRuntime().addShutdownHook(new Thread(hook, "shutdown"));
   }
 
   /**
@@ -45,13 +52,13 @@ final class GracefulShutdown implements AutoCloseable {
     cancelled.complete(null);
   }
 
-  private void leaveCluster(Node node, Duration timeout) {
+  private void leaveCluster(Supplier<CompletableFuture<Void>> departure, Duration timeout) {
     if (cancelled.isDone()) {
       return;
     }
     LOG.info("Draining before the shutdown, for at most {} s", timeout.toSeconds());
     try {
-      CompletableFuture.anyOf(node.leaveCluster(), cancelled)
+      CompletableFuture.anyOf(departure.get(), cancelled)
           .get(timeout.toMillis(), TimeUnit.MILLISECONDS);
     } catch (TimeoutException _) {
       LOG.warn("Stopping, since --drain-timeout has passed");

@@ -93,10 +93,15 @@ final class Node {
   /** Joins the cluster as a new incarnation, and returns once it is fenced and has stopped. */
   void runIncarnation() throws IOException {
     // This comes first, since a node deletes the files that its cluster does not refer to.
-    clusterIdFile.storeClusterId(
+    String clusterId =
         CoordinatorClient.fetchView(controlLoop, network, options.getCoordinators())
             .join()
-            .clusterId());
+            .clusterId();
+    if (options.parent == null) {
+      clusterIdFile.storeClusterId(clusterId);
+    } else {
+      clusterIdFile.adoptClusterId(clusterId);
+    }
     var self = new Incarnation(options.getNodeId(), new SecureRandom().nextLong());
     LogReplica replica =
         CompletableFuture.supplyAsync(
@@ -226,6 +231,7 @@ final class Node {
         options.dataDirectory.toAbsolutePath().toString(),
         workerRole != null ? workerRole.getEnvironment().cacheBytes() : 0,
         logDisk.getUsableBytes(),
-        options.isPreemptible);
+        options.isPreemptible,
+        options.parent == null ? null : options.parent.coordinator());
   }
 }

@@ -4,22 +4,25 @@ import dev.ebb.admin.AdminServer;
 import dev.ebb.admin.AdminService;
 import dev.ebb.admin.UploadRoutes;
 import dev.ebb.admin.monitoring.MonitoringRoutes;
+import dev.ebb.cli.config.ConfigFile;
 import dev.ebb.cli.node.NodeOptions.Role;
 import dev.ebb.cli.options.DataDirectoryLock;
 import dev.ebb.cli.options.Failures;
 import dev.ebb.cli.options.MemoryOptions;
 import dev.ebb.cli.options.PipelineOptions;
+import dev.ebb.cli.options.Ports;
 import dev.ebb.cli.options.ScalingOptions;
 import dev.ebb.cli.options.ScalingOptions.WorkerRange;
 import dev.ebb.cli.options.StoreOptions;
 import dev.ebb.cli.options.TaskOptions;
 import dev.ebb.cli.provision.ProvisionerOptions;
 import dev.ebb.cluster.Address;
+import dev.ebb.cluster.control.ControlMessage;
 import dev.ebb.cluster.control.CoordinatorClient;
-import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.Network;
 import dev.ebb.cluster.io.ObjectStore;
 import dev.ebb.cluster.metadata.ClusterSeed;
+import dev.ebb.cluster.metadata.CoordinatorProcess;
 import dev.ebb.cluster.system.ConfigurationException;
 import dev.ebb.cluster.system.NettyEventLoop;
 import dev.ebb.cluster.system.NettyNetwork;
@@ -29,16 +32,23 @@ import dev.ebb.coordinator.CoordinatorEnvironment;
 import dev.ebb.coordinator.consensus.ClusterIdentity;
 import dev.ebb.coordinator.consensus.RatisConsensus;
 import dev.ebb.coordinator.provision.Provisioner;
+import dev.ebb.gateway.rpc.TopicClient;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Spec;
 
 /** {@code ebb node}. */
 @Command(name = "node", description = "Run one node of a multi-machine cluster.")
@@ -56,92 +66,181 @@ public final class NodeCommand implements Callable<Integer> {
 
   private final NodeMonitor monitor = new NodeMonitor();
 
+  @Spec
+  @SuppressWarnings("NullAway.Init") // picocli sets it.
+  private CommandSpec spec;
+
+  /** What every process of a node has. */
+  private record Services(
+      ClusterIdFile clusterIdFile,
+      ObjectStore store,
+      NettyEventLoop replicaLoop,
+      Network network) {}
+
+  /** A step of the start, whose failure means that the configuration is wrong. */
+  @FunctionalInterface
+  private interface StartStep<T> {
+    T run() throws IOException;
+  }
+
   @Override
   public Integer call() throws IOException {
     options.validate();
     Failures.haltOnUncaughtFailures();
+    ParentProcess parent = options.parent;
+    if (parent != null) {
+      return runWorkerProcess(parent);
+    }
     try (var lock = DataDirectoryLock.acquire(options.dataDirectory);
         var shutdown = new GracefulShutdown()) {
       lock.startWatching(Failures::halt);
       if (provisionerOptions.isSupervised()) {
         Thread.ofPlatform().name("supervisor").daemon().start(shutdown::exitAtEndOfInput);
       }
-      Node node = startNode();
-      // Tenures what the start has created, which the first collections under load would each copy.
-      System.gc();
-      monitor.observeNode(node);
-      shutdown.install(node, options.drainTimeout);
-      while (true) {
-        node.runIncarnation();
-      }
+      Services services = runStartStep(this::startServices);
+      AdminServer admin = runStartStep(() -> startHttpServer(services));
+      return options.hasWorkerProcess()
+          ? runParentProcess(services, admin.getUrl(), shutdown)
+          : runNode(services, admin.getTopicClient(), admin.getUrl(), shutdown);
     }
   }
 
-  private Node startNode() {
+  private int runParentProcess(Services services, URI adminUrl, GracefulShutdown shutdown) {
+    int workerPort = options.workerPort != 0 ? options.workerPort : Ports.reserveFreePort();
+    var workerAddress = new Address(options.getAdvertisedHost(), workerPort);
+    monitor.observeWorkerProcess(
+        new WorkerProbe(services.replicaLoop(), services.network(), workerAddress));
+    var self =
+        new CoordinatorProcess(ProcessHandle.current().pid(), services.network().getAddress());
+    var worker =
+        new WorkerProcess(listWorkerArguments(new ParentProcess(self, adminUrl, workerPort)));
+    worker.start();
+    Coordinator coordinator = runStartStep(() -> startCoordinator(services));
+    shutdown.install(
+        () -> worker.drainWorker().thenCompose(_ -> coordinator.handOverLeadership()),
+        options.drainTimeout,
+        worker::killWorker);
+    while (true) {
+      LockSupport.park();
+    }
+  }
+
+  private int runWorkerProcess(ParentProcess parent) throws IOException {
+    parent.bindLifetime();
+    try (var _ = DataDirectoryLock.acquireForWorker(options.dataDirectory);
+        var shutdown = new GracefulShutdown()) {
+      Services services = runStartStep(this::startServices);
+      WorkerProbe.serveRequests(services.replicaLoop(), services.network(), monitor);
+      var topicClient =
+          new TopicClient(services.replicaLoop(), services.network(), options.getCoordinators());
+      var _ = topicClient.trackWorkers();
+      return runNode(services, topicClient, parent.adminUrl(), shutdown);
+    } catch (ConfigurationException failure) {
+      Failures.report(failure);
+      return WorkerProcess.CONFIGURATION_EXIT_CODE;
+    }
+  }
+
+  private int runNode(
+      Services services, TopicClient topicClient, URI adminUrl, GracefulShutdown shutdown)
+      throws IOException {
+    Node node = runStartStep(() -> startNode(services, topicClient, adminUrl));
+    // Tenures what the start has created, which the first collections under load would each copy.
+    System.gc();
+    monitor.observeNode(node);
+    shutdown.install(node::leaveCluster, options.drainTimeout, () -> {});
+    while (true) {
+      node.runIncarnation();
+    }
+  }
+
+  private List<String> listWorkerArguments(ParentProcess parent) {
+    List<String> given = spec.commandLine().getParseResult().originalArgs();
+    var arguments = new ArrayList<>(ConfigFile.removeOption(given.subList(1, given.size())));
+    arguments.add(parent.formatOption());
+    return arguments;
+  }
+
+  private static <T> T runStartStep(StartStep<T> step) {
     try {
-      provisionerOptions
-          .kubernetes
-          .fetchMachine()
-          .ifPresent(
-              machine -> {
-                options.zone = machine.zone();
-                options.isPreemptible |= machine.isPreemptible();
-              });
-      var clusterIdFile = new ClusterIdFile(options.dataDirectory);
-      ObjectStore store = storeOptions.openStore();
-      var replicaLoop = new NettyEventLoop("replica", Failures::halt);
-      var bindAddress = new Address(options.bindHost, options.getInternalPort());
-      var network =
-          new NettyNetwork(
-              replicaLoop,
-              bindAddress,
-              options.getAdvertisedHost(),
-              options.security.getCredentials());
-      monitor.observeNetwork(network);
-      monitor.observeWatchdogLoop(replicaLoop);
-      AdminServer admin = startHttpServer(replicaLoop, network, store);
-      WorkerRole workerRole =
-          options.hasRole(Role.WORKER)
-              ? new WorkerRole(
-                  options,
-                  network,
-                  store,
-                  memoryOptions.getCacheBytes(1),
-                  replicaLoop,
-                  taskOptions,
-                  admin)
-              : null;
-      Coordinator coordinator =
-          options.hasRole(Role.COORDINATOR)
-              ? startCoordinator(network, store, clusterIdFile)
-              : null;
-      if (workerRole != null) {
-        workerRole.loadTopology(clusterIdFile);
-      }
-      return new Node(options, replicaLoop, network, clusterIdFile, workerRole, coordinator);
+      return step.run();
     } catch (IOException | UncheckedIOException | IllegalArgumentException failure) {
       throw new ConfigurationException(String.valueOf(failure.getMessage()), failure);
     }
   }
 
-  private AdminServer startHttpServer(EventLoop loop, Network network, ObjectStore store) {
+  private Services startServices() throws IOException {
+    var clusterIdFile = new ClusterIdFile(options.dataDirectory);
+    ObjectStore store = storeOptions.openStore();
+    var replicaLoop = new NettyEventLoop("replica", Failures::halt);
+    var bindAddress = new Address(options.bindHost, options.getInternalPort());
+    var network =
+        new NettyNetwork(
+            replicaLoop,
+            bindAddress,
+            options.getAdvertisedHost(),
+            options.security.getCredentials());
+    monitor.observeNetwork(network);
+    monitor.observeWatchdogLoop(replicaLoop);
+    return new Services(clusterIdFile, store, replicaLoop, network);
+  }
+
+  /** Starts the member of the cluster: a worker, or else a coordinator that keeps log replicas. */
+  private Node startNode(Services services, TopicClient topicClient, URI adminUrl)
+      throws IOException {
+    provisionerOptions
+        .kubernetes
+        .fetchMachine()
+        .ifPresent(
+            machine -> {
+              options.zone = machine.zone();
+              options.isPreemptible |= machine.isPreemptible();
+            });
+    WorkerRole workerRole = null;
+    if (options.hasRole(Role.WORKER)) {
+      long cacheBytes = memoryOptions.getCacheBytes(1);
+      workerRole =
+          new WorkerRole(
+              options,
+              services.network(),
+              services.store(),
+              cacheBytes,
+              services.replicaLoop(),
+              taskOptions,
+              topicClient,
+              adminUrl);
+      workerRole.loadTopology(services.clusterIdFile());
+    }
+    Coordinator coordinator = workerRole == null ? startCoordinator(services) : null;
+    return new Node(
+        options,
+        services.replicaLoop(),
+        services.network(),
+        services.clusterIdFile(),
+        workerRole,
+        coordinator);
+  }
+
+  private AdminServer startHttpServer(Services services) {
     var httpAddress = new Address(options.bindHost, options.httpPort);
     var admin =
         new AdminServer(
             httpAddress,
-            loop,
-            network,
+            services.replicaLoop(),
+            services.network(),
             options.getCoordinators(),
             options.security.createAccessPolicy(options.getAdvertisedHost()));
-    admin.addRoutes(UploadRoutes.createRoutes(store));
+    admin.addRoutes(UploadRoutes.createRoutes(services.store()));
     admin.addRoutes(MonitoringRoutes.createRoutes(monitor));
     LOG.info("Serving HTTP at {}; waiting for the coordinators", admin.getUrl());
     return admin;
   }
 
   /** Returns once the cluster's deployment is known to agree with the options. */
-  private Coordinator startCoordinator(Network network, ObjectStore store, ClusterIdentity identity)
-      throws IOException {
+  private Coordinator startCoordinator(Services services) throws IOException {
+    Network network = services.network();
+    ObjectStore store = services.store();
+    ClusterIdFile identity = services.clusterIdFile();
     WorkerRange workers = scalingOptions.getWorkerRange(DEFAULT_MAX_WORKERS);
     var config =
         new CoordinatorConfig(workers.min(), workers.max(), scalingOptions.getLatencyLimit())
@@ -160,9 +259,10 @@ public final class NodeCommand implements Callable<Integer> {
     Coordinator coordinator = awaitStart(Coordinator.start(environment, consensus, seed, config));
     AdminService.listen(loop, network, coordinator);
     monitor.observeCoordinator(coordinator);
-    pipelineOptions.checkResumable(
-        CoordinatorClient.fetchView(loop, network, options.getCoordinators()).join(),
-        workers.max());
+    ControlMessage.View view =
+        CoordinatorClient.fetchView(loop, network, options.getCoordinators()).join();
+    pipelineOptions.checkResumable(view, workers.max());
+    identity.storeClusterId(view.clusterId());
     return coordinator;
   }
 

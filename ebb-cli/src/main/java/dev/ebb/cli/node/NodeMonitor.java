@@ -1,6 +1,7 @@
 package dev.ebb.cli.node;
 
 import dev.ebb.admin.monitoring.Observable;
+import dev.ebb.admin.monitoring.ProcessUsage;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.system.NettyNetwork;
 import dev.ebb.coordinator.ClusterOverview;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** A node as probes and Prometheus see it, from before it has started. */
 final class NodeMonitor implements Observable {
   private volatile @Nullable Node node;
+  private volatile @Nullable WorkerProbe workerProbe;
   private volatile @Nullable Coordinator coordinator;
   private volatile @Nullable NettyNetwork network;
 
@@ -31,13 +33,24 @@ final class NodeMonitor implements Observable {
     node = startedNode;
   }
 
+  /** Replaces {@link #observeNode} if the worker has a process of its own. */
+  void observeWorkerProcess(WorkerProbe probe) {
+    workerProbe = probe;
+  }
+
   void observeCoordinator(Coordinator startedCoordinator) {
     coordinator = startedCoordinator;
   }
 
   @Override
   public CompletableFuture<Void> probeLoop() {
-    return CompletableFuture.runAsync(() -> {}, watchdogLoop);
+    return findWorkerUsage().thenRunAsync(() -> {}, watchdogLoop);
+  }
+
+  @Override
+  public CompletableFuture<Optional<ProcessUsage>> findWorkerUsage() {
+    WorkerProbe probe = workerProbe;
+    return probe == null ? CompletableFuture.completedFuture(Optional.empty()) : probe.findUsage();
   }
 
   @Override
@@ -61,6 +74,10 @@ final class NodeMonitor implements Observable {
   }
 
   private CompletableFuture<Optional<String>> findMembershipProblem() {
+    WorkerProbe probe = workerProbe;
+    if (probe != null) {
+      return probe.findReadinessProblem();
+    }
     Node started = node;
     return started == null
         ? CompletableFuture.completedFuture(

@@ -89,6 +89,20 @@ final class NodeOptions {
   private @Nullable Integer internalPort;
 
   @Option(
+      names = "--worker-port",
+      description =
+          "On a node with both roles, the port at which other nodes reach its worker."
+              + " Default: a free one.")
+  int workerPort;
+
+  /** Null unless this is a {@link WorkerProcess}. */
+  @Option(
+      names = ParentProcess.OPTION_NAME,
+      hidden = true,
+      converter = ParentProcess.Converter.class)
+  @Nullable ParentProcess parent;
+
+  @Option(
       names = "--zone",
       paramLabel = "ZONE[/MACHINE]",
       description = "The failure domains, which log replicas spread over.")
@@ -138,6 +152,7 @@ final class NodeOptions {
     }
     Ports.checkRange("--port", kafkaPort, 0);
     Ports.checkRange("--http-port", httpPort, 0);
+    Ports.checkRange("--worker-port", workerPort, 0);
     Ports.checkRange("--internal-port", getInternalPort(), 0);
     if (advertisedHost == null && resolveBindHost().isAnyLocalAddress()) {
       throw new ConfigurationException("--bind " + bindHost + " needs --advertise");
@@ -157,11 +172,19 @@ final class NodeOptions {
     return roles.contains(role);
   }
 
+  /** Returns whether this process runs a coordinator, and the worker as a {@link WorkerProcess}. */
+  boolean hasWorkerProcess() {
+    return hasRole(Role.WORKER) && hasRole(Role.COORDINATOR) && parent == null;
+  }
+
   String getAdvertisedHost() {
     return advertisedHost != null ? advertisedHost : bindHost;
   }
 
   int getInternalPort() {
+    if (parent != null) {
+      return parent.workerPort();
+    }
     if (internalPort != null) {
       return internalPort;
     }
@@ -174,9 +197,12 @@ final class NodeOptions {
     if (coordinatorList == null) {
       var configured = new TreeMap<NodeId, Address>();
       coordinators.forEach((peerId, address) -> configured.put(new NodeId(peerId), address));
+      // The file has one writer: the process that joins the cluster, and so learns of changes.
       Executor writeExecutor =
-          Executors.newSingleThreadExecutor(
-              Thread.ofPlatform().name("coordinators-file").daemon().factory());
+          hasWorkerProcess()
+              ? _ -> {}
+              : Executors.newSingleThreadExecutor(
+                  Thread.ofPlatform().name("coordinators-file").daemon().factory());
       coordinatorList =
           new CoordinatorsFile(dataDirectory, getNodeId(), configured, writeExecutor).loadList();
     }

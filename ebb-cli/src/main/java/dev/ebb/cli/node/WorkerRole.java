@@ -1,6 +1,5 @@
 package dev.ebb.cli.node;
 
-import dev.ebb.admin.AdminServer;
 import dev.ebb.cli.options.Failures;
 import dev.ebb.cli.options.TaskOptions;
 import dev.ebb.cli.warmup.WarmUpRun;
@@ -68,12 +67,13 @@ final class WorkerRole {
       long cacheBytes,
       EventLoop systemLoop,
       TaskOptions taskOptions,
-      AdminServer admin)
+      TopicClient topicClient,
+      URI adminUrl)
       throws IOException {
-    topicClient = admin.getTopicClient();
     // A killed process leaves its connectors' key stores behind.
     connectorDirectory = Files.createDirectories(options.dataDirectory.resolve("connectors"));
     FileOperations.deleteRecursively(connectorDirectory);
+    this.topicClient = topicClient;
     this.options = options;
     boolean isSingleMachine = network.getAddress().isLoopback();
     warmUpRunner =
@@ -85,10 +85,11 @@ final class WorkerRole {
     gateway =
         KafkaGateway.bind(
             loop, options.bindHost, options.kafkaPort, options.security.getCredentials());
-    URI url = admin.getUrl();
     gateway.advertiseAdminUrl(
         URI.create(
-            url.getScheme() + "://" + new Address(options.getAdvertisedHost(), url.getPort())));
+            adminUrl.getScheme()
+                + "://"
+                + new Address(options.getAdvertisedHost(), adminUrl.getPort())));
     environment =
         new WorkerEnvironment(
             loop,

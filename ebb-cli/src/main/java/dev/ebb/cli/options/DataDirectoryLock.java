@@ -26,9 +26,9 @@ public final class DataDirectoryLock implements Closeable {
   private Object fileKey;
   private volatile boolean isClosed;
 
-  private DataDirectoryLock(Path directory) throws IOException {
+  private DataDirectoryLock(Path directory, String fileName) throws IOException {
     this.directory = directory;
-    file = directory.resolve("lock");
+    file = directory.resolve(fileName);
     channel = lockFile();
     fileKey = FileOperations.readFileKey(file);
     directoryKey = FileOperations.readFileKey(directory);
@@ -36,8 +36,17 @@ public final class DataDirectoryLock implements Closeable {
 
   /** Creates {@code directory} if it is absent, and locks it. */
   public static DataDirectoryLock acquire(Path directory) {
+    return acquire(directory, "lock");
+  }
+
+  /** Locks {@code directory} for the child of the process that has called {@link #acquire}. */
+  public static DataDirectoryLock acquireForWorker(Path directory) {
+    return acquire(directory, "worker-lock");
+  }
+
+  private static DataDirectoryLock acquire(Path directory, String fileName) {
     try {
-      return new DataDirectoryLock(FileOperations.createPrivateDirectory(directory));
+      return new DataDirectoryLock(FileOperations.createPrivateDirectory(directory), fileName);
     } catch (IOException failure) {
       throw new ConfigurationException("cannot use --data " + directory + ": " + failure, failure);
     }

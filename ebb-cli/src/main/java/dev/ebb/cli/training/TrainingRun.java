@@ -14,18 +14,19 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * Runs three nodes in this JVM, which records the classes that they load and the branches that they
- * take. The only argument is an empty directory.
+ * Runs three workers and three coordinators in this JVM, which records the classes that they load
+ * and the branches that they take. The only argument is an empty directory.
  *
- * <p>Under load, the nodes take over from a fourth one that is killed, and then one of them drains.
- * The compiler omits branches that a profile lacks, so a node would otherwise discard most of its
- * compiled code at its first failover or migration.
+ * <p>Under load, the workers take over from a fourth one that is killed, and then one of them
+ * drains. The compiler omits branches that a profile lacks, so a node would otherwise discard most
+ * of its compiled code at its first failover or migration.
  */
 public final class TrainingRun {
   private static final Path EBB_HOME = Path.of(System.getProperty("ebb.home"));
   private static final String HOST = "127.0.0.1";
   private static final int CLUSTER_SIZE = 3;
   private static final int WORKER_COUNT = CLUSTER_SIZE + 1;
+  private static final int NODE_COUNT = WORKER_COUNT + CLUSTER_SIZE;
   private static final List<String> WORKLOAD = List.of("--seed=1", "--trucks=16000");
   private static final Duration FAULT_INTERVAL = Duration.ofSeconds(6);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
@@ -59,15 +60,14 @@ public final class TrainingRun {
         "writing the fences",
         createCommand(WORKLOAD, "bench", "fences", "--output=" + fencesFile).start());
     String coordinators =
-        IntStream.rangeClosed(1, CLUSTER_SIZE)
+        IntStream.rangeClosed(WORKER_COUNT + 1, NODE_COUNT)
             .mapToObj(id -> id + "=" + new Address(HOST, Ports.reserveFreePort()))
             .collect(Collectors.joining(","));
-    for (int id = 1; id <= CLUSTER_SIZE; id++) {
+    for (int id : IntStream.rangeClosed(1, NODE_COUNT).filter(id -> id != WORKER_COUNT).toArray()) {
       String[] arguments = createNodeArguments(id, coordinators).toArray(String[]::new);
       Thread.ofPlatform().daemon().start(() -> Main.main(arguments));
     }
     var victimArguments = new ArrayList<>(createNodeArguments(WORKER_COUNT, coordinators));
-    victimArguments.add("--internal-port=0");
     // A supervised worker never uses this address, and exits when its standard input ends.
     victimArguments.add("--supervisor=" + new Address(HOST, httpPort));
     Process victim =
@@ -110,7 +110,8 @@ public final class TrainingRun {
     return List.of(
         "node",
         "--id=" + id,
-        "--roles=" + (id <= CLUSTER_SIZE ? "worker,coordinator" : "worker"),
+        // A node with both roles would run its worker in another JVM.
+        id <= WORKER_COUNT ? "--internal-port=0" : "--roles=coordinator",
         "--coordinators=" + coordinators,
         "--port=" + (id == 1 ? kafkaPort : 0),
         "--http-port=" + (id == 1 ? httpPort : 0),

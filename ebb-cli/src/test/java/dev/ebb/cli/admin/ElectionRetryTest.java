@@ -122,7 +122,7 @@ class ElectionRetryTest {
   }
 
   private static Response createStatus(String nodeState) {
-    var node = new ClusterStatus.Node(2, 0, List.of("worker"), nodeState, 0, "", "", false, 0);
+    var node = new ClusterStatus.Node(2, 0, 0L, List.of("worker"), nodeState, 0, "", "", false, 0);
     return new Response(
         200,
         new ClusterStatus(

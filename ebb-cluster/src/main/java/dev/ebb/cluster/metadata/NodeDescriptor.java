@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param memoryBytes the memory for cached state
  * @param diskBytes the disk space for state files
  * @param isPreemptible whether the node may be lost together with all other such nodes
+ * @param parent null unless the node's coordinator has a process of its own
  */
 public record NodeDescriptor(
     Incarnation incarnation,
@@ -25,7 +26,44 @@ public record NodeDescriptor(
     String dataDirectory,
     long memoryBytes,
     long diskBytes,
-    @Since(Revision.V4) boolean isPreemptible) {
+    @Since(Revision.V4) boolean isPreemptible,
+    @Since(Revision.V4) @Nullable CoordinatorProcess parent) {
+  /** Describes a node that is one process. */
+  public NodeDescriptor(
+      Incarnation incarnation,
+      boolean isCoordinator,
+      Address address,
+      @Nullable Address kafkaAddress,
+      String zone,
+      long processId,
+      String dataDirectory,
+      long memoryBytes,
+      long diskBytes,
+      boolean isPreemptible) {
+    this(
+        incarnation,
+        isCoordinator,
+        address,
+        kafkaAddress,
+        zone,
+        processId,
+        dataDirectory,
+        memoryBytes,
+        diskBytes,
+        isPreemptible,
+        null);
+  }
+
+  /** Returns the address of {@code --internal-port}, at which a coordinator listens. */
+  public Address getMainAddress() {
+    return parent == null ? address : parent.address();
+  }
+
+  /** Returns the id of the process that {@code ebb node} has started. */
+  public long getMainProcessId() {
+    return parent == null ? processId : parent.processId();
+  }
+
   public boolean isWorker() {
     return kafkaAddress != null;
   }

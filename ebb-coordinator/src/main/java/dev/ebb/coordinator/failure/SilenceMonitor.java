@@ -121,7 +121,7 @@ public final class SilenceMonitor {
       } else {
         currentCount++;
         if (member.descriptor().isCoordinator()
-            && !member.descriptor().address().equals(network.getAddress())) {
+            && !member.descriptor().getMainAddress().equals(network.getAddress())) {
           coordinators.add(member);
         }
       }

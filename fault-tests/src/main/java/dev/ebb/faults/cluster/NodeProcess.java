@@ -8,15 +8,19 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /** One node, across the restarts of its process. It has a file system of its own. */
 public final class NodeProcess {
   private static final long DISK_BYTES = 16L << 30;
+  private static final Duration ORPHAN_TIMEOUT = Duration.ofSeconds(30);
 
   /** A halt, and the SIGKILL after an {@link OutOfMemoryError}. */
   private static final Set<Integer> FATAL_CALL_EXIT_CODES = Set.of(1, 137);
@@ -96,7 +100,9 @@ public final class NodeProcess {
 
   public synchronized void killProcess() {
     if (process != null) {
+      List<ProcessHandle> workers = process.children().toList();
       process.destroyForcibly().onExit().join();
+      workers.forEach(NodeProcess::waitUntilEnded);
       process = null;
     }
   }
@@ -108,16 +114,16 @@ public final class NodeProcess {
   }
 
   public void pauseProcess() {
-    sendSignal("STOP");
+    signalAllProcesses("STOP");
   }
 
   public void resumeProcess() {
-    sendSignal("CONT");
+    signalAllProcesses("CONT");
   }
 
   /** Makes the JVM write its threads' stacks to the node's log. */
   public void dumpThreads() {
-    sendSignal("QUIT");
+    signalAllProcesses("QUIT");
   }
 
   /** Returns the exit code of a process that has exited without {@link #killProcess}. */
@@ -194,6 +200,31 @@ public final class NodeProcess {
 
   public boolean hasProcessId(long pid) {
     return process != null && process.pid() == pid;
+  }
+
+  /** A coordinator's worker is a child process, which may exit at any time. */
+  private void signalAllProcesses(String signal) {
+    sendSignal(signal);
+    if (process != null) {
+      process
+          .children()
+          .forEach(
+              child ->
+                  Commands.runProgram(
+                      "sh", "-c", "kill -%s %d || true".formatted(signal, child.pid())));
+    }
+  }
+
+  /** An orphan stays a zombie, since this process is number 1 of its namespace and reaps none. */
+  private static void waitUntilEnded(ProcessHandle orphan) {
+    Path threads = Path.of("/proc", Long.toString(orphan.pid()), "task");
+    long deadlineNanos = System.nanoTime() + ORPHAN_TIMEOUT.toNanos();
+    while (Objects.requireNonNullElse(threads.toFile().list(), new String[0]).length > 1) {
+      if (System.nanoTime() - deadlineNanos > 0) {
+        throw new IllegalStateException("process " + orphan.pid() + " has outlived its parent");
+      }
+      LockSupport.parkNanos(Duration.ofMillis(5).toNanos());
+    }
   }
 
   private void sendSignal(String signal) {
