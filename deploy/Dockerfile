@@ -7,5 +7,5 @@ RUN /opt/ebb/bin/ebb create-aot-cache || true
 RUN install --directory --owner 7400 --group 7400 /var/lib/ebb
 USER 7400:7400
 VOLUME /var/lib/ebb
-EXPOSE 7400 8080 9092
+EXPOSE 7400 7401 8080 9092
 ENTRYPOINT ["/opt/ebb/bin/ebb"]

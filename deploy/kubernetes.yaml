@@ -11,6 +11,7 @@ data:
       1: ebb-1.ebb:7400
       2: ebb-2.ebb:7400
       3: ebb-3.ebb:7400
+    worker-port: 7401
     bind: 0.0.0.0
     credentials: /etc/ebb/credentials
     data: /var/lib/ebb

@@ -6,12 +6,12 @@
 | --- | --- |
 | An `Error` of user code ended two processes before its task stopped | Fixed. Unless the JVM or the engine has failed, the worker joins again within its process, and its coordinator keeps running. |
 | `ebb state get` halted the node if a key type, a codec or an accessor threw an `Error` | Fixed. The command gets the error. `StateReadTest` has the key type's case. |
-| A record that exhausts the heap or never returns ends its process | Open. A JVM can neither stop a thread nor confine that error to one. The task stops after two exits at most, so three nodes need a supervisor that restarts them. |
+| A record that exhausts the heap or never returns ends its process | Open for workers: a JVM can neither stop a thread nor confine that error to one. The task stops after two exits at most. [No coordinator ends any more](../../decisions/worker-as-a-child-process.md). |
 | An exception in the handler of an internal message halts the node | Kept. The handler may have updated half of its state, and going on could acknowledge what is not stored. |
 | A slow call delays all tasks of its worker | Open. See [records-that-stop-a-task.md](../../decisions/records-that-stop-a-task.md). |
 
 **A failed campaign.** On `ef116280`, `--seed 950103 --faults 20 --deploys --failing-records --filler-records --ingress-chain` waited 120 s for outputs.
-It kept one coordinator down, and a record that never returned ended a second. A restarted coordinator [needs both others](../../../docs/coordination.md#starting-a-coordinator), so there was no leader until the first returned. Its history had no other violation. It was not run again.
+It kept one coordinator down, and a record that never returned ended a second. A restarted coordinator [needs both others](../../../docs/coordination.md#starting-a-coordinator), so there was no leader until the first returned. Its history had no other violation. The same decision has its later run.
 
 **Test.** `FaultyCodeTest` requires that no process ends for an `UnsatisfiedLinkError` or an undecodable key. Two of its tests are expected to fail:
 `endsNoProcessForARecordThatExhaustsTheHeap` and `delaysOnlyTheTaskOfASlowCall`. Isolating both would take a process for each task, which was not attempted.
