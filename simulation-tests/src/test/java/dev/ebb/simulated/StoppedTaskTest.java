@@ -1,5 +1,8 @@
 package dev.ebb.simulated;
 
+import dev.ebb.api.codec.Codec;
+import dev.ebb.api.Message;
+import dev.ebb.api.Windows;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ebb.api.KeyType;
@@ -28,6 +31,8 @@ class StoppedTaskTest {
       new ClusterConfig(1, false, 4, SHARD_COUNT, true, 4 << 20);
   private static final long FAILING_NUMBER = 150;
   private static final int KEY_COUNT = 10;
+  private static final int NUMBERS_PER_WINDOW = 100;
+  private static final Codec<Padded> PADDED_CODEC = Codecs.ofRecord(Padded.class);
 
   /** A minute of such records exceeds all outboxes of their senders. */
   private static final int PADDING_BYTES = 32 << 10;
@@ -45,6 +50,7 @@ class StoppedTaskTest {
   private SimulatedCluster cluster;
   private NumberClient client;
   private TaskId stoppedTask;
+  private long startTimeMs;
 
   @ParameterizedTest
   @EnumSource
@@ -107,42 +113,78 @@ class StoppedTaskTest {
     verifyResults(Repair.SKIP);
   }
 
+  @Test
+  void closesTheWindowsOfOtherKeysAndLaterItsOwnWithoutALateRecord() {
+    startAndStopTask(createWindowPipeline());
+    simulation.runFor(Duration.ofSeconds(40));
+
+    long windowIndex = client.getNextNumber() / NUMBERS_PER_WINDOW - 3;
+    assertThat(client.listReceived("results", windowIndex * NUMBERS_PER_WINDOW))
+        .isNotEmpty()
+        .noneMatch(this::hasFailingKey);
+
+    applyRepair(Repair.RESUME);
+    simulation.runFor(Duration.ofSeconds(20));
+    List<Long> expected =
+        LongStream.range(0, windowIndex * NUMBERS_PER_WINDOW)
+            .filter(number -> number % NUMBERS_PER_WINDOW >= NUMBERS_PER_WINDOW - KEY_COUNT)
+            .filter(client.acknowledged::contains)
+            .boxed()
+            .toList();
+    assertThat(client.listReceived("results", 0)).doesNotHaveDuplicates().containsAll(expected);
+    assertThat(cluster.findStatus().orElseThrow().deadLetters()).isZero();
+  }
+
+  /** Outputs the highest number of each key and window. A late record becomes a dead letter. */
+  private Pipeline createWindowPipeline() {
+    var pipeline = new Pipeline();
+    pipeline
+        .readFrom("numbers")
+        .map("pad", StoppedTaskTest::padNumber, PADDED_CODEC)
+        .trackEventTime("time", this::getEventTimeMs, Duration.ofSeconds(1), Duration.ofMinutes(1))
+        .keyBy(record -> (int) record.number(), KeyType.INT)
+        .<Padded>process("route", (record, context) -> context.emit(record), PADDED_CODEC)
+        .keyBy(record -> getKey(record.number()), KeyType.LONG)
+        .window(Windows.tumbling(Duration.ofSeconds(2)), this::getEventTimeMs)
+        .aggregate("highest", this::checkNumber, Math::max, Codecs.LONG)
+        .sinkTo("results", result -> NumberClient.toMessage(result.value()));
+    return pipeline;
+  }
+
+  private long getEventTimeMs(Padded record) {
+    return startTimeMs + record.number() * 2000 / NUMBERS_PER_WINDOW;
+  }
+
+  private long checkNumber(Padded record) {
+    if (isBroken && record.number() == FAILING_NUMBER) {
+      throw new UnsatisfiedLinkError();
+    }
+    return record.number();
+  }
+
+  private static Padded padNumber(Message message) {
+    return new Padded(NumberClient.toNumber(message), Bytes.wrap(new byte[PADDING_BYTES]));
+  }
+
   private Pipeline createPipeline(boolean failsInSource) {
     var pipeline = new Pipeline();
-    var padded =
-        pipeline
-            .readFrom("numbers")
-            .map(
-                "pad",
-                message ->
-                    new Padded(NumberClient.toNumber(message), Bytes.wrap(new byte[PADDING_BYTES])),
-                Codecs.ofRecord(Padded.class));
+    var padded = pipeline.readFrom("numbers").map("pad", StoppedTaskTest::padNumber, PADDED_CODEC);
     var routed =
         failsInSource
             ? padded
             : padded
                 .keyBy(record -> (int) record.number(), KeyType.INT)
-                .<Padded>process(
-                    "route",
-                    (record, context) -> context.emit(record),
-                    Codecs.ofRecord(Padded.class));
+                .<Padded>process("route", (record, context) -> context.emit(record), PADDED_CODEC);
     routed
         .keyBy(record -> getKey(record.number()), KeyType.LONG)
-        .<Long>process(
-            "check",
-            (record, context) -> {
-              if (isBroken && record.number() == FAILING_NUMBER) {
-                throw new UnsatisfiedLinkError();
-              }
-              context.emit(record.number());
-            },
-            Codecs.LONG)
+        .<Long>process("check", (record, context) -> context.emit(checkNumber(record)), Codecs.LONG)
         .sinkTo("results", NumberClient::toMessage);
     return pipeline;
   }
 
   private void startAndStopTask(Pipeline pipeline) {
     cluster = new SimulatedCluster(simulation, CONFIG, pipeline);
+    startTimeMs = cluster.getLoop().getWallTimeMs() / 2000 * 2000;
     client = new NumberClient(cluster);
     client.retryUntilAcknowledged(FAILING_NUMBER);
     cluster.waitForStatus("a task stops", status -> status.tasks().stopped() == 1);
