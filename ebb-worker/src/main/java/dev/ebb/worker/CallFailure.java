@@ -103,6 +103,7 @@ record CallFailure(
     long missedCount =
         guard.listUnmatchedRequests().stream()
             .filter(request -> call.toString().equals(request.call()))
+            .filter(request -> request.reason().contains(StackOverflowError.class.getName()))
             .count();
     return failedCount + missedCount >= MAX_AUTOMATIC_SKIP_COUNT;
   }

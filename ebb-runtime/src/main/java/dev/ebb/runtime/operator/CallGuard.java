@@ -56,9 +56,10 @@ public final class CallGuard {
     this.largeStack = largeStack;
   }
 
-  /** Skips the new call at the position of each of {@code records}. */
+  /** Skips the new call at the position of each of {@code records} that is not known yet. */
   public void addRecordsToSkip(List<FailedRecord> records) {
-    recordsToSkip.addAll(records);
+    List<FailedRecord> knownRecords = listRecordsToSkip();
+    records.stream().filter(record -> !knownRecords.contains(record)).forEach(recordsToSkip::add);
     hasSkips |= !records.isEmpty();
   }
 

@@ -368,7 +368,11 @@ final class TaskRecovery implements AutoCloseable {
   }
 
   private void startReplay(Ownership ownership, Task task) {
-    task.getCallGuard().addRecordsToSkip(faults.recordsToSkip());
+    // The ownership record keeps a request until the next checkpoint, even if it has been met.
+    TransientState transientState = findTransientState();
+    if (transientState == null || transientState.isHalted()) {
+      task.getCallGuard().addRecordsToSkip(faults.recordsToSkip());
+    }
     if (faults.isCrashLimitReached()) {
       task.haltProcessing(faults.describeStop());
     }

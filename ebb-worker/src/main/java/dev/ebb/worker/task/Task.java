@@ -170,9 +170,7 @@ public final class Task {
 
   /** Ends a halt, with the current version of the pipeline. */
   public void continueProcessing(List<FailedRecord> recordsToSkip) {
-    List<FailedRecord> knownRecords = callGuard.listRecordsToSkip();
-    callGuard.addRecordsToSkip(
-        recordsToSkip.stream().filter(record -> !knownRecords.contains(record)).toList());
+    callGuard.addRecordsToSkip(recordsToSkip);
     spill.setHaltReason(null);
     upgradeVersion();
     advance();
@@ -343,6 +341,7 @@ public final class Task {
     ingress.recordDelays();
     return new TransientState(
         callGuard.listRecordsToSkip(),
+        isHalted(),
         backlogLimit.getActiveLimit(),
         outbox.isThrottling(),
         stalls.createHandover(inbox.getBlockTimeMs()));
