@@ -1,13 +1,13 @@
 package dev.ebb.simulated;
 
-import dev.ebb.api.codec.Codec;
-import dev.ebb.api.Message;
-import dev.ebb.api.Windows;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ebb.api.KeyType;
+import dev.ebb.api.Message;
 import dev.ebb.api.Pipeline;
+import dev.ebb.api.Windows;
 import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.metadata.Ownership;

@@ -140,7 +140,15 @@ class WorkerProcessIT {
   private JsonNode startCluster() throws IOException {
     ebb.startEbb(arguments);
     ebb.startEbb(
-        List.of("node", "--config=ebb.yaml", "--id=2", "--roles=worker", "--data=node-2", "--port=0", "--http-port=0", "--internal-port=0"));
+        List.of(
+            "node",
+            "--config=ebb.yaml",
+            "--id=2",
+            "--roles=worker",
+            "--data=node-2",
+            "--port=0",
+            "--http-port=0",
+            "--internal-port=0"));
     return awaitReadyNode();
   }
 

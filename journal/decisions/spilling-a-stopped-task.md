@@ -1,0 +1,39 @@
+# Spilling the inputs of a stopped task
+
+## Problem
+
+A task that a record had stopped was not loaded, so it refused every slice. Its senders share one outbox limit among their targets. In a stress test at
+30,000 events/s they filled, and over 90% of all keys stalled after 35 s, although the task had 4 to 9% of them.
+
+## Options
+
+The first two were designed against the code, and not built.
+
+| Option | Why, or why not |
+| --- | --- |
+| The senders queue its records in `OutputQueue` | That queue is one sequence for all targets, and decides which block a record leaves with. Each decision would need a logged input, and a sender with a queue acknowledges no producer. |
+| The senders move a channel's slices to their stores | It needs no log, and also covers a divergence. But a producer's batch is acknowledged only once its records are in their keys' logs. Acknowledging on a spill lets a later record overtake it through another sender, and waiting stalls every producer behind an ingress chain. Tables have the same problem, and the target would get its senders' hours in any order. |
+| **The stopped task admits and logs, and spills its own blocks** | Senders, acknowledgements, watermarks and table updates need no change. Blocks keep their order and times, so the results are those of a run without the stop. |
+
+The sender's side was my first choice, until I read why `Ingress` waits for its marks. The third option is small because a task whose outbox is full already runs without processing:
+it ends its replay early, checkpoints its backlog, moves, and takes part in a backup. A halted task is such a task, with the middle of its inbox in its store.
+
+## Details
+
+| Question | Answer |
+| --- | --- |
+| May it replay, if user code has just ended its worker? | Only blocks with checksums. The failure's report says whether it was in such a block, and then the task is not loaded. Counting a third crash instead would misjudge two late reports of one record. |
+| What did that change elsewhere? | `Lookahead` ran new blocks during a repeated one, which would have blamed the replay. It now stops at the last block with checksums. |
+| Who keeps the fault? | A checkpoint used to clear it. A halted task's commit says that it keeps it, which also closes the race with `ebb skip`. |
+| How does it catch up without hiding an overload? | The spill may grow 16 MiB above its smallest size since the halt. |
+| A block's outputs beyond its share? | They left only with empty blocks, and none comes for an hour. Spilled blocks therefore log `OutputRelease`. |
+| A stopped source task? | It spills the records that other partitions forward, and refuses its own producers at once. It cannot tell a batch's keys without user code, so an acknowledgement could break their order. A producer whose buffer fills still stops for all partitions. |
+
+## A trap
+
+`FailingRecordIT` failed twice in its last case. The target of a move took the skip requests from the ownership record, where they stay until the next checkpoint, although the source had met them.
+Two stale requests for one key looked like automatic skips that had missed, so the next stack overflow stopped the task. A move now carries only the open requests, and only overflows count as missed.
+
+## Measured
+
+Not measured on real processes.
