@@ -1,6 +1,6 @@
 # The protocol of standbys
 
-**State.** It is modelled in `spec/standby.pml` and `spec/changelog.pml`, and not built. Every cost below is calculated, not measured.
+It is modelled in `spec/standby.pml` and `spec/changelog.pml`. The costs of the options were calculated beforehand, and [the measurements](#measurements) follow them.
 
 ## Problem
 
@@ -45,9 +45,55 @@ Comparing block numbers in step 5 fails too: a replay then meets a block whose s
 With the fixes, `standby` holds in 34,491,829 states (3 blocks, 2 checkpoints, 2 keys, any number of failovers, moves, lost connections and dropped standbys).
 Each of its 13 rules has a counterexample when it is removed.
 
-## Not modelled
+## What the models leave out
 
 - A delta is one message. An implementation must stage its chunks, or count as unusable between the first and the last.
 - A standby's own spills, when its dirty rows exceed its budget. The simplest rule is that it gives way, except during a move.
-- A speculative replay changes the standby's rows, so a failed speculation must drop it. So must an accepted loss or divergence.
+- A speculative replay would change the standby's rows, so a task with a standby has none. A waiver rules out a promotion.
 - Deploys and backups. A delta carries versions in its snapshot, and a backup holds the task's lock, so I expect no new rule. The simulation must show that.
+
+## What the implementation added
+
+| Question | Decision |
+| --- | --- |
+| How to interrupt a block | The source freezes in mid-block and hands over without a cut. The target replays from the previous cut, as in a failover. A snapshot of a half-run chain would have needed every operator's cooperation. |
+| Which cuts may be promoted | Only those of the previous epoch. The model also allows older ones, but then the replay would need every later owner's log. |
+| The slices in a snapshot | A periodic cut is confirmed 250 ms late, without those that have been acknowledged since. Not measured by itself. |
+| A task that writes more than a standby is worth | Deltas have 6 MiB/s per core, a guess from the store's cost per row. |
+| A handover beside calls of 700 ms | It took 1.4 s in the simulation when only tasks with slow calls waited, since a task's first call is not known to be slow. Now all wait, and it takes under 1 s. |
+
+Without the task's lock, `RetainTask` can overtake a checkpoint. Its owner then lives on after a rejection, and must collect garbage by the epoch of the capture.
+`spec/objects.pml` has a counterexample for the owner's current epoch, which the code had used.
+
+## Measurements
+
+The rival is the same build with `--no-task-standbys`. Every answer was correct. An idle 32-core AMD EPYC VM ran both in turn, with an AOT cache:
+
+```sh
+bin/ebb bench fleet --workers 12 --rate 2000000 --trucks 400000 --legs 4 --threads 16 --all-partitions \
+  --warm-up 60s --duration 50s --fault 33:kill-worker
+```
+
+| Three runs; the victim had 24 to 26 tasks | Standbys | The rival |
+| --- | --- | --- |
+| Slowest recovery of a task, by a poll every 100 ms | 0.53; 0.44; 0.43 s | 3.6; 1.9; 1.2 s |
+| Alerts resumed after | 0.96; 1.29; 0.98 s | 4.0; 2.1; 1.4 s |
+| Latest alert until the end of the run | 1.2; 3.8; 3.7 s | 12.6; 2.2; 2.0 s |
+| Worst p99 of the three windows before the kill | 267; 248; 244 ms | 346; 208; 202 ms |
+| Longest pause of a move, on the workers | 260; 439; 255 ms | 264; 211; 250 ms |
+| Move to the standby: count, median, longest | 11, 94, 434 ms; 5, 131, 864 ms; 5, 89, 635 ms | |
+| Other moves of a source task, median | 9.2; 5.1; 8.0 s | 8.3; 8.2; 3.2 s |
+
+The host held the rival's first run back, by 168 s of CPU waits against at most 7 s. The moves include those of the first minute, between cold JVMs,
+and the other moves include waits for a target's warm-up. The one sample of the load showed 6.8 busy cores, below the 0.65 that the targets assume,
+and 15 bytes per event to standbys. On loopback addresses those are not compressed.
+
+With 2 and 3 workers at 250,000 positions/s on a busy machine, one run each, a source task moved to its standby in a median of 162 ms (11 moves, at most 521 ms).
+Up to 100 ms of that is the wait for its round. The rival took 2.4 s (28 moves, at most 9.1 s).
+
+**Missed: the latest alert within 1 s.** In two runs it came 7 s or more after the kill, in a window with p99 over 2 s, long after all tasks had recovered.
+The restarted worker gets tasks at about that time. I did not trace these runs. In a smaller one, a new JVM whose warm-up a busy source had ended delayed its first task by 2 s.
+
+**Missed: 300 ms for every move to a standby.** The medians are a third of that, and the longest is not explained.
+
+**Not measured:** the pause as a moved key's clients see it, a kill of the leader, and the gain of `ChainWarmUps` and of the replay's priority by themselves.
