@@ -142,6 +142,38 @@ class JdbcSinkIT {
   }
 
   @Test
+  void followsAChangeOfTheTableWithoutAFailure() throws Exception {
+    database.executeSql("ALTER TABLE \"Truck state\" ALTER fuel TYPE numeric(4, 1)");
+    writeValues("{\"truckId\": 1, \"fuel\": 1}");
+    database.executeSql("ALTER TABLE \"Truck state\" ALTER fuel TYPE numeric(8, 4)");
+    writeValues("{\"truckId\": 1, \"fuel\": 1.2345}");
+    assertThat(database.executeSql(ROWS)).containsExactly("1 null 1.2345");
+
+    database.executeSql("ALTER TABLE \"Truck state\" ADD driver text");
+    writeValues("{\"truckId\": 1, \"driver\": \"d\"}");
+
+    assertThat(database.executeSql(ROWS)).containsExactly("1 null 1.2345 d");
+  }
+
+  @Test
+  void updatesARowWithoutItsRequiredColumns() throws Exception {
+    database.executeSql("ALTER TABLE \"Truck state\" ALTER \"order\" SET NOT NULL");
+    writeValues(
+        "{\"truckId\": 1, \"order\": \"a\"}", "{\"truckId\": 1, \"fuel\": 2}", "{\"truckId\": 1}");
+
+    assertThat(database.executeSql(ROWS)).containsExactly("1 a 2");
+  }
+
+  @Test
+  void rejectsAFieldForAGeneratedColumn() throws Exception {
+    database.executeSql(
+        "ALTER TABLE \"Truck state\" ADD twice numeric GENERATED ALWAYS AS (2 * fuel) STORED");
+
+    assertThatThrownBy(() -> writeValues("{\"truckId\": 1, \"twice\": 2}"))
+        .isInstanceOf(RejectedRecordException.class);
+  }
+
+  @Test
   void refusesAWriterThatAnotherHasOvertaken() throws Exception {
     writeValues("{\"truckId\": 1, \"order\": \"new\"}");
     offset = 0;

@@ -319,6 +319,34 @@ class SecurityIT {
         .contains("no valid token");
   }
 
+  /**
+   * Only a worker can find the fault in the properties, so that error shows that the sink has
+   * started.
+   */
+  @ParameterizedTest
+  @CsvSource({"consumer, request.timeout.ms", "producer, lacks the consume right"})
+  void startsASinkWithAKafkaClientsProperties(String user, String expectedError) throws Exception {
+    Path kafkaConfig =
+        Files.writeString(directory.resolve("kafka.properties"), "request.timeout.ms=x");
+
+    Result result =
+        runEbb(
+            "connect",
+            "sink",
+            "rejects",
+            "--kafka=" + cluster.getBootstrapAddress(),
+            "--kafka-topic=out",
+            "--kafka-config",
+            kafkaConfig,
+            "--bootstrap",
+            cluster.getBootstrapAddress(),
+            "--client-config",
+            credentials.resolve(user + "/java.properties"));
+
+    assertThat(result.exitCode()).isOne();
+    assertThat(result.output()).contains(expectedError);
+  }
+
   @Test
   void refusesAnotherSecretOnTheInternalPorts() throws Exception {
     NodeCredentials foreign = NodeCredentials.load(foreignCredentials.resolve("node"));

@@ -18,16 +18,16 @@ import org.jspecify.annotations.Nullable;
 /** Writes rows and their offsets in one transaction, over one connection. */
 final class JdbcSinkWriter implements SinkWriter {
   /**
-   * Data exceptions, violated constraints and check options, exceeded limits, and a trigger's
-   * exception.
+   * Data exceptions, violated constraints and check options, exceeded limits, a value for a
+   * generated column, and a trigger's exception.
    */
-  private static final Pattern REJECTION_STATE = Pattern.compile("(22|23|44|54)...|P0001");
+  private static final Pattern REJECTION_STATE = Pattern.compile("(22|23|44|54)...|428C9|P0001");
 
   private final Connection connection;
   private final String tableName;
   private final OffsetTable offsets;
 
-  /** Null after a rejection, which an operator may resolve by changing the table. */
+  /** As of the latest write, or null before the first. */
   private @Nullable TargetTable table;
 
   JdbcSinkWriter(Connection connection, String tableName, OffsetTable offsets) {
@@ -42,7 +42,7 @@ final class JdbcSinkWriter implements SinkWriter {
       try {
         commitBatches(batches);
       } catch (RejectedRecordException rejection) {
-        table = null;
+
         connection.rollback();
         throw rejection;
       }
@@ -62,7 +62,9 @@ final class JdbcSinkWriter implements SinkWriter {
 
   private void commitBatches(List<SinkBatch> batches)
       throws RejectedRecordException, SQLException, IOException {
-    TargetTable current = table != null ? table : TargetTable.describeTable(connection, tableName);
+    TargetTable current =
+        (table != null ? table : TargetTable.describeTable(connection, tableName))
+            .lockTable(connection);
     table = current;
     var changes = new ArrayList<Change>();
     for (SinkBatch batch : batches) {

@@ -8,6 +8,7 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -69,6 +70,14 @@ record TargetTable(String sqlName, List<Column> columns) {
     }
   }
 
+  /** Returns the table's present columns, which no ALTER can change until the transaction ends. */
+  TargetTable lockTable(Connection connection) throws SQLException, IOException {
+    try (Statement statement = connection.createStatement()) {
+      statement.execute("LOCK TABLE " + sqlName + " IN ROW EXCLUSIVE MODE");
+    }
+    return describeTable(connection, sqlName);
+  }
+
   Change createChange(Message message) throws RejectedRecordException {
     Bytes value = message.value();
     if (value != null) {
@@ -102,15 +111,34 @@ record TargetTable(String sqlName, List<Column> columns) {
           .formatted(sqlName, record, joinColumns(shape.columns, "t.%1$s = r.%1$s", " AND "));
     }
     String insert =
-        "INSERT INTO %s (%s) SELECT * FROM %s"
-            .formatted(sqlName, joinColumns(shape.columns, "%s", ", "), record);
+        "INSERT INTO %s (%s) SELECT * FROM "
+            .formatted(sqlName, joinColumns(shape.columns, "%s", ", "));
     List<Column> keyColumns = listKeyColumns();
-    if (keyColumns.isEmpty()) {
-      return insert;
-    }
-    List<Column> updated = shape.columns.stream().filter(column -> !column.isKey).toList();
-    return "%s ON CONFLICT (%s) DO %s"
+    return keyColumns.isEmpty() || !shape.columns.containsAll(keyColumns)
+        ? insert + record
+        : formatUpsert(
+            record, insert, shape.columns.stream().filter(column -> !column.isKey).toList());
+  }
+
+  /**
+   * It updates first, since an insert checks its row for NOT NULL before it finds a conflict. A
+   * conflict remains only if another transaction inserts the same key.
+   */
+  private String formatUpsert(String record, String insert, List<Column> updated) {
+    List<Column> keyColumns = listKeyColumns();
+    String match = joinColumns(keyColumns, "t.%1$s = r.%1$s", " AND ");
+    String update =
+        updated.isEmpty()
+            ? "SELECT FROM %s AS t, ebb_record AS r WHERE %s".formatted(sqlName, match)
+            : "UPDATE %s AS t SET %s FROM ebb_record AS r WHERE %s RETURNING 1"
+                .formatted(sqlName, joinColumns(updated, "%1$s = r.%1$s", ", "), match);
+    return """
+    WITH ebb_record AS (SELECT * FROM %s), ebb_update AS (%s)
+    %s ebb_record WHERE NOT EXISTS (SELECT FROM ebb_update) ON CONFLICT (%s) DO %s
+    """
         .formatted(
+            record,
+            update,
             insert,
             joinColumns(keyColumns, "%s", ", "),
             updated.isEmpty()

@@ -113,7 +113,7 @@ final class SinkLane {
       problems.add(
           new Problem(
               Severity.RETRYING,
-              "the target has not answered for " + callDuration.toSeconds() + " s"));
+              "the target has not answered within " + SLOW_CALL_DURATION.toSeconds() + " s"));
     }
     var progress =
         new ConnectorRuntime.Progress(

@@ -219,7 +219,8 @@ class KafkaSourceTest {
     log.truncateTo(1);
     log.leaderEpoch = newEpoch;
     broker.connectionCount += 1 - newEpoch;
-    log.appendBatch("x", "y", "z");
+    log.appendBatch("x", "y");
+    log.appendBatch("z");
     simulation.runFor(Duration.ofSeconds(1));
     assertThat(listProblems())
         .contains("FAILED", "truncated in-0 below offset 3", "continues at offset " + resumeOffset);
