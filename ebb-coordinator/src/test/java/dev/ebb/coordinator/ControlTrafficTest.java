@@ -63,18 +63,31 @@ class ControlTrafficTest {
     assertThat(probedHosts).hasSizeBetween(8, 16);
   }
 
+  /** The links of the logs stay intact, since their traffic would show which end is at fault. */
   @Test
-  void fencesTheEndOfASingleBusyLinkThatIsCutOffFromAllWorkers() {
+  void fencesTheEndOfASingleBusyLinkThatIsCutOffFromOtherWorkers() {
     int cutOff = TestCluster.COORDINATOR_COUNT;
-    IntStream.rangeClosed(cutOff + 1, LAST_WORKER)
-        .forEach(
-            peer ->
-                cluster.simulation.partition(cluster.getMachine(cutOff), cluster.getMachine(peer)));
-    cluster.getNode(LAST_WORKER).client.suspectPeer(cluster.getNode(cutOff).incarnation);
+    var logPeerHosts = new HashSet<String>();
+    cluster.simulation.observeMessages(
+        transmission -> {
+          if (transmission.sourceHost().equals(cluster.getMachine(cutOff).getHost())) {
+            logPeerHosts.add(transmission.targetHost());
+          }
+        });
+    cluster.runForMillis(3000);
+    int[] peers =
+        IntStream.rangeClosed(cutOff + 1, LAST_WORKER)
+            .filter(peer -> !logPeerHosts.contains(cluster.getMachine(peer).getHost()))
+            .toArray();
+    for (int peer : peers) {
+      cluster.simulation.partition(cluster.getMachine(cutOff), cluster.getMachine(peer));
+    }
+
+    cluster.getNode(peers[0]).client.suspectPeer(cluster.getNode(cutOff).incarnation);
     cluster.runForMillis(3000);
 
     assertThat(cluster.getNode(cutOff).isFenced).isTrue();
-    assertThat(cluster.getNode(LAST_WORKER).isFenced).isFalse();
+    assertThat(cluster.getNode(peers[0]).isFenced).isFalse();
   }
 
   @Test
