@@ -33,6 +33,15 @@ Ratios to the engine before this work, which took 1.03 times the third release's
 
 With the [packing from rows](packing-records.md), the whole took 0.84 and 0.85 of the third release's time, in one run. That release lacks the check of emitted records.
 
+**A cluster did not confirm that gain.** Two alternating pairs of `ebb bench fleet --workers 2 --rate 320000 --trucks 64000 --legs 2 --warm-up 40s --duration 12s`,
+without an AOT cache and with all other changes of that time, gave the figures below. All answers were correct. Two runs of one build differ by more than
+the builds do, and the cause of the missing gain was not isolated. The compiler explains little: C2 took 7.0 s in the single thread's warm-up, against 6.1 s.
+
+| Build | Events per CPU-second | Alert p99 |
+| --- | --- | --- |
+| The third release | 239,810; 258,783 | 180; 168 ms |
+| This work | 253,276; 234,700 | 173; 408 ms |
+
 ## Another pipeline
 
 The second workload parses JSON clicks, keeps a record with a string for each of 200,000 skewed string keys, re-keys by page, updates a
@@ -45,6 +54,9 @@ The changes were built together, so these are shares of two profiles, of 2,180 a
 | Storing two values whose lengths vary | 218 | 124 | The cell is resized within its entry. |
 | A JSON message for every fourth record | 194 | 99 | `DirectWriter` for plain records, which falls back on Jackson as the reader does |
 | Decoding a handoff | 117 | 68 | No `ObjectTable` for a type without objects, and no copy of a string's bytes |
+
+In one run by turns, these changes took it from 1,447 to 1,212 ns, a ratio of 0.84. The changes for the fleet had gained nothing here: the engine
+before them took 1,430 ns, without the check of emitted records. The third release, which stores and sends JSON, took 4,082 ns.
 
 ## Links
 
