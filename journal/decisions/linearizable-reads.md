@@ -14,6 +14,20 @@ State can be ahead of the log. Committing the whole worker for each batch of rea
 read and may have begun an unlogged block. State can also be behind: a forwarded record is acknowledged once it is logged. So a query first waits
 for the logged blocks, and fails retriably on a task that is over 3 s behind. Fetches of records are not confirmed, since each idle poll would cost an entry.
 
+## Speed
+
+A query took 100 ms, since it waited for a tick, and it parsed the stage's bytecode. The shared entry removed the wait, and the descriptors are now kept for a second.
+`wrk` read random trucks through `ebb local`, with three workers and 20,000 events/s. All of it shared four CPUs of a busy host. These are two runs, of which the second writes a small response with one call.
+
+| Connections | Median | Keys per second |
+| --- | --- | --- |
+| 1 | 3.4 ms; 4.5 ms | 228; 189 |
+| 64 | 12 ms; 16 ms | 4,588; 3,500 |
+| 256 | 51 ms; 40 ms | 4,521; 5,881 |
+| 8, with 100 keys each | 31 ms; 33 ms | 25,500; 23,700 |
+
+Single keys miss the target of 10,000 a second, and the single write shows no gain. The build before the cache was not timed. Several keys need no new message: the client sends one per key, and the barrier batches them.
+
 ## Counters
 
 Workers reported differences, so a move lost the last second, and an election everything. The proposal was to keep totals in the task's snapshot.

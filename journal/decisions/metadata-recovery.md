@@ -35,3 +35,10 @@ so it hands over after 30 s if the workers still upload. The snapshot's cost on 
 
 A new leader first assumed that the uploaded snapshot named all members. If uploads failed across an election, a node that had just joined got tasks,
 and a recovery would not have looked for its log. The leader now trusts only the nodes that own a task until its own first upload (`MetadataLossTest`).
+
+## A log that cannot be sealed
+
+In seed 881259 of `3e0dcf8f`, the recovery waited without end: it had adopted a log that was sealed 10 s before the loss, and its segment was "corrupt in every copy".
+I take it for a deleted log's last file, but did not confirm that the simulation had damaged it. A seal that takes over 15 s now needs `--accept-loss`, like a read.
+
+That is a false alarm for a deleted log. A segment names its writer by a random token, so nothing shows whether that writer preceded the snapshot. A generation in the file's header would.

@@ -122,7 +122,7 @@ final class Leader implements Sessions.WorkerListener, AutoCloseable {
             network,
             proposer,
             () -> state.getRecovery().isListingSegments() ? List.of() : state.listLogs());
-    metadataRecovery = new MetadataRecovery(loop, network, state, proposer);
+    metadataRecovery = new MetadataRecovery(loop, network, state, proposer, logMaintenance);
     standbys = new StandbyPlacement(loop, state, reports, sessions::send);
     recovery =
         new Recovery(

@@ -6,6 +6,7 @@ import dev.ebb.api.Message;
 import dev.ebb.api.Stream;
 import dev.ebb.coordinator.ClusterStatus;
 import dev.ebb.coordinator.history.RecoveryReport;
+import dev.ebb.coordinator.state.RecoveryProgress;
 import dev.ebb.simulated.client.SimulatedClient;
 import dev.ebb.simulated.cluster.ClusterConfig;
 import dev.ebb.simulated.cluster.SimulatedCluster;
@@ -86,6 +87,27 @@ class MetadataRecoveryTest {
     assertThat(cluster.recoverMetadata(/* acceptsLoss= */ true).losses())
         .isEqualTo(report.losses());
     cluster.waitForStatus("all tasks run", ClusterStatus::isReady);
+  }
+
+  @Test
+  void asksToAcceptTheLossOfALogThatCannotBeSealed() {
+    startCluster(/* areCoordinatorsWorkers= */ false, 3);
+    loseCoordinators();
+    cluster.waitUntil(
+        "the logs are adopted",
+        () -> {
+          Optional.ofNullable(cluster.getLeader().getCoordinator())
+              .ifPresent(leader -> leader.recoverMetadata(/* acceptsLoss= */ false));
+          RecoveryProgress progress = cluster.readMetadata().getRecovery().getProgress();
+          return progress != null && progress.stage() == RecoveryProgress.Stage.READING_LOGS;
+        });
+    cluster.listNodes(SimulatedNode::isWorker).forEach(node -> node.stop(Machine::crash));
+
+    assertThat(cluster.recoverMetadata(/* acceptsLoss= */ false).losses())
+        .isNotEmpty()
+        .allMatch(loss -> loss.contains("cannot be sealed"));
+    assertThat(cluster.recoverMetadata(/* acceptsLoss= */ true).state())
+        .isEqualTo(RecoveryReport.State.FINISHED);
   }
 
   private void startCluster(boolean areCoordinatorsWorkers, int workerCount) {

@@ -13,6 +13,7 @@ import dev.ebb.coordinator.state.ClusterState;
 import dev.ebb.coordinator.state.RecoveryProgress;
 import dev.ebb.log.recovery.DeltaReader;
 import dev.ebb.log.recovery.LogInventory;
+import dev.ebb.log.recovery.LogMaintenance;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -39,6 +40,7 @@ public final class MetadataRecovery implements AutoCloseable {
   private final Network network;
   private final ClusterState state;
   private final MetadataClient metadata;
+  private final LogMaintenance logMaintenance;
   private final LogInventory inventory;
   private final Map<Incarnation, DeltaReader> readers = new LinkedHashMap<>();
   private final List<String> waits = new ArrayList<>();
@@ -48,7 +50,12 @@ public final class MetadataRecovery implements AutoCloseable {
   private boolean isCommitting;
 
   public MetadataRecovery(
-      EventLoop loop, Network network, ClusterState state, MetadataClient metadata) {
+      EventLoop loop,
+      Network network,
+      ClusterState state,
+      MetadataClient metadata,
+      LogMaintenance logMaintenance) {
+    this.logMaintenance = logMaintenance;
     this.loop = loop;
     this.network = network;
     this.state = state;
@@ -139,6 +146,11 @@ public final class MetadataRecovery implements AutoCloseable {
       LogMetadata log = Objects.requireNonNull(state.getLog(writer));
       if (!log.isSealed()) {
         waits.add("sealing the log of " + writer);
+        if (hasTimedOut()
+            && tryAcceptLoss(
+                writer, "the log of " + writer + " cannot be sealed; ebb status says why")) {
+          logMaintenance.acceptLoss(writer);
+        }
         continue;
       }
       DeltaReader reader = readers.get(writer);
