@@ -36,4 +36,16 @@ Two stale requests for one key looked like automatic skips that had missed, so t
 
 ## Measured
 
-Not measured on real processes.
+One run on three nodes with both roles and one core each of a shared AMD EPYC virtual machine: two chains, 2,000 keys, and 30,000 events/s with 100 bytes of padding.
+A record exhausted the heap in the later chain, and `ebb resume` followed 100 s later. The stress test above had another cluster size, and was not repeated on the old build.
+
+| Figure | Result |
+| --- | --- |
+| Until the task had stopped | Two workers restarted, and no coordinator. Outputs were back at their rate after about 15 s. |
+| Stalled keys from then on | 8%, which is the task's share. No producer was throttled. |
+| Highest latency of the others, in the last 30 s | 0.2 s |
+| Spill | 224,553 records in 27.9 MiB, so the limit would last 14 h |
+| Catching up | Within 2 s of the command |
+| History | 3,845,562 events, each once and in order |
+
+No run has lasted an hour, or spilled more than a worker's cache. The limit itself is tested only in `InputSpillTest`.

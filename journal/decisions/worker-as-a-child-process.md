@@ -30,4 +30,22 @@ SIGSTOP cannot be forwarded, so the fault tests and the benchmark now pause a no
 
 ## Cost
 
-Not measured.
+Three idle nodes of the fleet pipeline, each pinned to one CPU that other programs also used, without the AOT cache. The two builds ran twice, alternately.
+
+| Per node | One process | Two |
+| --- | --- | --- |
+| Anonymous memory after 45 s | 342 to 365 MiB | 529 to 558 MiB, of which the parent has about 300 |
+| Idle CPU of a follower | 3.5 to 3.6% | 3.8 to 4.5% |
+| Idle CPU of the leader | 6.3 to 6.5% | 6.7 to 7.2% |
+| CPU time until the cluster is ready | 6.4 to 7.4 s | 9.5 to 11.4 s |
+| Time until then | 8.3 and 7.4 s | 11.0 and 11.8 s |
+
+On 4 GiB, the default state cache takes 1.25 GiB and assumes 1.5 GiB for the worker's JVM, so the parent's memory comes out of the page cache. The parent has the worker's heap options, since the
+launcher does not know the roles, and can still grow to their limit. Only coordinators pay all this, and workers that join later do not. The cost under load was not measured.
+
+## Campaign 950103
+
+It passed with its options unchanged, on a heavily shared machine: 337,690 events, 290 migrations and 8 deploys. Stopped source tasks and slow restarts made 74,242 events time out at their producers.
+
+A first run had one violation: a paused node without a coordinator got SIGHUP, and exited. That was in the second in which the shell that had started the campaign ended, and neither Ebb nor the campaign sends this signal.
+The second run had a session of its own, and also the fix of the [stale skip requests](spilling-a-stopped-task.md#a-trap).
