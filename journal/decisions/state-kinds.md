@@ -39,10 +39,11 @@ The other CPUs were overloaded, and equal code differed by up to 2x, so only the
 | `tumbling` | 5.80 | 2.53 | 1.81 | 2.1 | 2.5 |
 | `sliding` | 25.2 | 16.1 | 2.93 | 3.4 | 3 |
 | `timer` | 7.45 | 10.5 | 4.13 | 4.8 | 2.5 |
-| `ttl_map` | 20.1 | | 3.40 | 3.9 | 5 |
+| `ttl_map` | 20.1 | 11.5 | 3.40 | 3.9 | 5 |
+| `ttl_list`, as in a join | | 9.95 | 3.07 | 3.6 | |
 
-The columns "just before" and "after" ran in turn. Each stage uses one mechanism, except that panes and small maps were timed only together.
-Memory and recovery time were not measured. Two steps within the change, under a profiler and also with the new rows in between:
+The columns "just before" and "after" ran in turn, except for `ttl_map`. Each stage uses one mechanism, except that panes and small maps were timed only together.
+Memory, recovery time and the delay of acknowledgements were not measured; `StateCostTest` shows that expiry accesses no entry. Two steps within the change, under a profiler and also with the new rows in between:
 
 | Step | Before; after |
 | --- | --- |
@@ -50,7 +51,7 @@ Memory and recovery time were not measured. Two steps within the change, under a
 | Add wakeups once per batch | `timer` 5.74; 4.07 |
 
 What remains is mostly waits for memory. A random mapping of a large map is three dependent cache misses, which only `prefetchState` can overlap.
-The timer stage makes two calls per record, and no part of its profile exceeds 14%. The compiler still took a fifth of the CPU after 30 s.
+The timer stage makes two calls per record, and setting a timer is a quarter of its time. The compiler took a fifth of the CPU from about 15 to 35 s of load.
 
 ## Costs
 
@@ -67,4 +68,5 @@ The timer stage makes two calls per record, and no part of its profile exceeds 1
   3 MB of 3 MB. Runs from a resharding had the same fault. `ExpiredStateTest` found both.
 - A set of exact deadlines would wake an idle task precisely, but takes an entry per block: 26 million for a TTL of 30 days. The clock keeps about 64 periods instead.
 - Predicting a timer's page by the key's last one left 13% of the time in cache misses. A hint at the previous batch's page replaced it, and one run shows no gain: 4.07 against 4.13 µs.
-- Nexmark's windowed queries were expected to gain as the stages did. In q5, operators are a quarter of the CPU time. The rest is the log, the network and the compiler.
+- Nexmark's windowed queries were expected to gain as the stages did. In q5, operators are a quarter of the CPU time. The rest is mostly the log, the network and the compiler.
+  Ebb makes 1.3 times Flink's events per CPU-second, against a goal of 3. Dropping unread fields before `trackEventTime`, so that the log could omit them, gave 193,000 and then 203,000.
