@@ -17,10 +17,15 @@ public final class Redactor {
   /** Separate the parts of a URL, a header or a JAAS entry. */
   private static final Pattern DELIMITERS = Pattern.compile("[\\s\"'=;&?/:@]+");
 
+  /** A parser may end a token at any such character. */
+  private static final Pattern WORD_DELIMITERS = Pattern.compile("[^\\p{L}\\p{N}]+");
+
+  private static final Pattern LOGIN_MODULE = Pattern.compile("[\\w.]+LoginModule");
+
   /** Parts that name a host, a class or an option, and that an operator needs in a message. */
   private static final Pattern PUBLIC_PART =
       Pattern.compile(
-          "(?i)\\d{1,5}|\\d+(\\.\\d+){3}|localhost|[\\w.]+LoginModule|https?|jdbc|postgresql|required|user(name)?|password");
+          "(?i)\\d{1,5}|\\d+(\\.\\d+){3}|localhost|https?|jdbc|postgresql|required|user(name)?|password");
 
   private static final int MIN_PART_LENGTH = 4;
   private static final int MAX_MESSAGE_LENGTH = 1000;
@@ -50,6 +55,9 @@ public final class Redactor {
   private static Stream<String> listSecrets(String value) {
     return Stream.concat(
         Stream.of(value),
-        DELIMITERS.splitAsStream(value).filter(part -> !PUBLIC_PART.matcher(part).matches()));
+        Stream.of(DELIMITERS, WORD_DELIMITERS)
+            .flatMap(
+                delimiters -> delimiters.splitAsStream(LOGIN_MODULE.matcher(value).replaceAll(" ")))
+            .filter(part -> !PUBLIC_PART.matcher(part).matches()));
   }
 }

@@ -16,6 +16,7 @@ class RedactorTest {
           url | jdbc:postgresql://127.0.0.1:5432/db?password=hunter2 | 127.0.0.1:5432 refuses hunter2 | 127.0.0.1:5432 refuses [hidden]
           url | https://localhost/hooks/T0K3N | cannot post to /T0K3N | cannot post to /[hidden]
           header.X-Signature | abc 12345678 | invalid value 12345678 | invalid value [hidden]
+          sasl.jaas.config | a.PlainLoginModule required password="a"SECRET#1"; | a.PlainLoginModule has no key 'SECRET' | a.PlainLoginModule has no key '[hidden]'
           password | 123456 | wrong password 123456 | wrong password [hidden]
           sasl.mechanism | SCRAM-SHA-256 | SCRAM-SHA-256 is disabled | SCRAM-SHA-256 is disabled
           """)

@@ -5,6 +5,7 @@ import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.control.TaskReport;
 import dev.ebb.cluster.metadata.FailedRecord;
 import dev.ebb.runtime.eventtime.IngressStall;
+import dev.ebb.runtime.graph.Topology;
 import dev.ebb.runtime.keyed.TaskState;
 import dev.ebb.runtime.operator.BoundedOutput;
 import dev.ebb.runtime.operator.CallGuard;
@@ -476,6 +477,14 @@ public final class Task {
     return services.versions().getLayout().chains().get(id.chain()).isSource();
   }
 
+  /** Returns false also while that version is being loaded. */
+  private boolean hasInputInOwnVersion() {
+    Topology topology = services.versions().findTopology(getVersion(), getCoreIndex());
+    return topology != null
+        && id.chain() < topology.layout().chains().size()
+        && topology.layout().chains().get(id.chain()).isSource();
+  }
+
   private boolean canOpenBlock() {
     return isRunning()
         && !outbox.isRetainingSlices()
@@ -505,6 +514,11 @@ public final class Task {
   }
 
   void admit(Input.Produced batch) {
+    if (getVersion() < services.versions().getLayout().version()
+        && isSource()
+        && !hasInputInOwnVersion()) {
+      upgradeVersion(); // The topic is served before the rollout reaches this task.
+    }
     addInput(batch, services.loop().getWallTimeMs());
     services.groupCommit().onBatchAdmitted(this, Block.getSizeBytes(batch));
     scheduleIfRunnable();
