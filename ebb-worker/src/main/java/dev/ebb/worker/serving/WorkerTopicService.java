@@ -111,9 +111,12 @@ public final class WorkerTopicService extends RoutingTopicService implements Aut
     Task task = findServingTask(topic, partition);
     if (task == null) {
       callback.accept(new ProduceResult.NotLeader());
-    } else {
-      task.offerBatch(batch, callback);
+      return;
     }
+    if (topic.isInput()) {
+      task.upgradeIfInputIsMissing();
+    }
+    task.offerBatch(batch, callback);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.ebb.worker.task;
 
+import dev.ebb.runtime.graph.Topology;
 import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.control.TaskReport;
@@ -226,6 +227,16 @@ public final class Task {
   public void upgradeVersion() {
     execution.setVersion(services.versions().getLayout().version());
     sealBlock();
+  }
+
+  /** Upgrades before the task's turn if its version may lack an input that a later one restores. */
+  public void upgradeIfInputIsMissing() {
+    if (getVersion() < services.versions().getLayout().version()) {
+      Topology topology = services.versions().findTopology(getVersion(), /* coreIndex= */ 0);
+      if (topology == null || !topology.getChain(id).isSource()) {
+        upgradeVersion();
+      }
+    }
   }
 
   /** Offers a producer's batch to a task that {@link #isServing}. */
