@@ -7,7 +7,6 @@ import dev.ebb.simulated.cluster.ClusterConfig;
 import dev.ebb.simulated.cluster.SimulatedCluster;
 import dev.ebb.simulation.Simulation;
 import java.time.Duration;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class RestoredInputTest {
@@ -36,8 +35,8 @@ class RestoredInputTest {
   private static Pipeline createPipeline(String... topics) {
     var pipeline = new Pipeline();
     for (String topic : topics) {
- pipeline.readFrom(topic).sinkTo("copied-" + topic, message -> message);
-}
+      pipeline.readFrom(topic).sinkTo("copied-" + topic, message -> message);
+    }
     return pipeline;
   }
 }

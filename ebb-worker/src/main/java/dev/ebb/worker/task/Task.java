@@ -1,6 +1,5 @@
 package dev.ebb.worker.task;
 
-import dev.ebb.runtime.graph.Topology;
 import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.control.TaskReport;
