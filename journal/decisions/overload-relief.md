@@ -14,6 +14,10 @@ All runs are `ebb bench fleet` at a noise gain of 2, and every answer was correc
 | --- | --- | --- | --- | --- |
 | 1. Shed down to 0.8, to any standby whose last report leaves room | 6 workers, 600,000/s, interval of 50 ms, one run each | about 0.5 s; 1.7 s | 5; 149 | 247,000; 199,000 |
 | 2. Loads of the last 3 s. Any move that leaves the target below the source and 0.9. | 8 workers, 700,000/s, 0.74 to 0.78 busy without it, three runs each | 0.4, 2.0, 0.5 s; 0.4, 1.1, 1.5 s | 6 to 7; 104 to 200 | 212,000 to 224,000; 170,000 to 189,000 |
+| 3. The present one | 6 workers, 420,000/s, 0.65 busy, one run each with the same seed | 256 ms; 258 ms | 1; 4 | 274,000; 263,000 |
+
+With the third, 3 of 9 windows were late, against 4 without it, and the worst had 448 against 376 ms. So it does no evident harm, but no real run has shown a gain. At gain 1, 600,000/s and 0.61 busy, 1 of 9 windows was late, with 305 ms. Only `SlowWorkerTest` shows it at work on a lasting slowdown.
+The runs of the last two rows replayed the recorded trace from 38 or 45 s after the start, so that the JVMs had mostly compiled their code.
 
 - **The first policy passed tasks around.** One report of a second predicts little, a moved task brings its queue, and its target then reported an overload itself. One worker got four tasks within 0.6 s.
 - **The second was tuned in a fluid model** of 12 workers on the recorded noise, in which a move costs 30 ms of CPU time. There it cut the late windows of 60 from 6.0 to 0.9 at a load of 0.68 and gain 2, and from 5.1 to 0.8 at 0.78 and gain 1.

@@ -50,3 +50,6 @@ Six workers with a CPU each on a busy host ran 800,000 or 900,000 positions/s at
 
 Twelve workers at 2,000,000/s, 0.70 to 0.77 busy and 50 s old, shared 32 CPUs with their generator and a second cluster. With standbys, before the third fix, the latest alert after a worker's kill
 took 8.7, 8.6 and 3.5 s. With the first, second and fourth fixes and the eager moves it took 10.4, 16.1 and 8.3 s, which is why those moves were removed. So the stall is not solved at that load.
+
+With all fixes and the present policy for moves, six workers ran 600,000/s, 0.61 busy including noise of gain 1. In that one run, a kill of the worker with 26 tasks delayed the latest alert by 1.15 s, and 38% were on time meanwhile.
+Twelve workers, a pause and the leader were not run again.
