@@ -22,11 +22,13 @@ Fetches wait for no records, and start at the worker's ticks. A long poll would 
 |---|---|---|---|---|
 | 600,000/s on four workers | Kafka to Kafka | 3.41 | 139 | 211 |
 | | Direct | 3.71 | 113 | 215 |
-| 1,000,000/s, from five to seven workers | Kafka to Kafka | 3.83; 3.88 | 138; 140 | 251; 263 |
-| | Direct | 3.92 | 85 | 772 |
+| 1,000,000/s, from five to seven workers | Kafka to Kafka | 3.83; 3.88 | 138; 143 | 251; 263 |
+| | Direct | 3.92 | 84 | 772 |
 
 The budget was 25% more CPU than with direct clients, and no difference shows. The three sinks cost transactions, but a worker no longer serves producers and a consumer. The direct runs' late windows were
 those of the scale-out, and were not examined. Kafka takes the preload faster than cold workers do, so their first 10 to 30 s had a backlog of up to 5 s, within the untimed warm-up.
+
+A backlog of 300,000 records of 500 µs, on three one-core workers, took 60 s in one run. The limit is 50 s. Earlier runs took 156 s with the old source, and 57 s with a direct producer.
 
 ## No late records, with no process that sees all partitions
 
@@ -63,4 +65,5 @@ A user with only `produce` or `consume` could always run a connector, but in a p
 
 - A made-up node id gave the group coordinator its own connection, as in older clients. With Kafka 4.4 no commit arrived, and only the test against a real broker showed it. The client has a class for that node.
 - The limit of 4 MiB per record was checked only where a batch is divided, so it depended on how many partitions a worker had.
+- A topic that a deploy added again was served before its tasks had that version. A tester's source sent its backlog at once, and all of it became dead letters. Such a task now upgrades with its first batch.
 - The warm-up of a new worker took a source's payload for a Kafka batch.

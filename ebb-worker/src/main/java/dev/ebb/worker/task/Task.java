@@ -487,14 +487,6 @@ public final class Task {
     return services.versions().getLayout().chains().get(id.chain()).isSource();
   }
 
-  /** Returns false also while that version is being loaded. */
-  private boolean hasInputInOwnVersion() {
-    Topology topology = services.versions().findTopology(getVersion(), getCoreIndex());
-    return topology != null
-        && id.chain() < topology.layout().chains().size()
-        && topology.layout().chains().get(id.chain()).isSource();
-  }
-
   private boolean canOpenBlock() {
     return isRunning()
         && !outbox.isRetainingSlices()
@@ -524,11 +516,6 @@ public final class Task {
   }
 
   void admit(Input.Produced batch) {
-    if (getVersion() < services.versions().getLayout().version()
-        && isSource()
-        && !hasInputInOwnVersion()) {
-      upgradeVersion(); // The topic is served before the rollout reaches this task.
-    }
     addInput(batch, services.loop().getWallTimeMs());
     services.groupCommit().onBatchAdmitted(this, Block.getSizeBytes(batch));
     scheduleIfRunnable();
