@@ -42,6 +42,9 @@ the builds do, and the cause of the missing gain was not isolated. The compiler 
 | The third release | 239,810; 258,783 | 180; 168 ms |
 | This work | 253,276; 234,700 | 173; 408 ms |
 
+`ebb bench records --warm-up 15s --duration 8s`, in three alternating pairs, took 0.99, 0.94 and 1.03 µs per record with the third release,
+and 0.97, 0.80 and 0.98 with this work.
+
 ## Another pipeline
 
 The second workload parses JSON clicks, keeps a record with a string for each of 200,000 skewed string keys, re-keys by page, updates a
