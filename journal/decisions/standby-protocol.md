@@ -91,6 +91,17 @@ and 15 bytes per event to standbys. On loopback addresses those are not compress
 With 2 and 3 workers at 250,000 positions/s on a busy machine, one run each, a source task moved to its standby in a median of 162 ms (11 moves, at most 521 ms).
 Up to 100 ms of that is the wait for its round. The rival took 2.4 s (28 moves, at most 9.1 s).
 
+**The cost.** Two clusters ran side by side on an idle machine of that kind, with and without standbys, and swapped their CPUs after each run:
+`bin/ebb bench fleet --workers 4 --shards 12 --rate 500000 --trucks 100000 --legs 4 --threads 6 --all-partitions --warm-up 40s --duration 20s`.
+
+| CPU-seconds of the cluster, with and without | First pair | Second | Third |
+| --- | --- | --- | --- |
+| A cut every second | 37.2, 35.6: 4.5% more | 38.4, 34.8: 10% more | 37.0, 37.8: 2% less |
+| Every two seconds | 34.0, 32.2: 5.6% more | 33.6, 32.7: 2.8% more | 33.4; the rival did not start |
+
+Both means are 4%, within the goal of 8%, but single pairs differ by more than that. I expected two seconds to halve the cost. These runs show no gain, so one second stays, with its shorter replay.
+The two undisturbed rivals at 12 workers used 5 to 14% less of the whole machine, generator and failover included, and had a p99 about 40 ms lower. So the cost may be higher at the peak.
+
 **Missed: the latest alert within 1 s.** In two runs it came 7 s or more after the kill, in a window with p99 over 2 s, long after all tasks had recovered.
 The restarted worker gets tasks at about that time. I did not trace these runs. In a smaller one, a new JVM whose warm-up a busy source had ended delayed its first task by 2 s.
 
