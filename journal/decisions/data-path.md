@@ -74,6 +74,18 @@ A link is an address, so it saves the index's slot and the hint table's. It must
 
 The target's key is still compared, so a link cannot give a wrong answer.
 
+## The whole cluster
+
+`ebb bench fleet --workers 12 --rate 2000000 --trucks 400000 --legs 4 --threads 16 --all-partitions --warm-up 70s --duration 40s` ran in turn with the release,
+on a 32-core AMD EPYC VM with stolen time. Every answer was correct. The new build also has standbys, the check at `emit`, and workers as child processes.
+
+| Three runs | Events per CPU-second | Late windows of 4 | Worst p99 |
+| --- | --- | --- | --- |
+| `7cd95514` | 259,828; 234,807; 251,959 | 2; 4; 3 | 550; 8,094; 395 ms |
+| `f0756d10` | 233,537; 257,238; 272,408 | 4; 2; 0 | 1,141; 2,595; 259 ms |
+
+The medians' ratio is 1.02, within the release's range. So the gain on one thread does not show in a cluster. Those three additions may offset it, but no profile has shown that.
+
 ## Wrong guesses
 
 - **That the batch's copy of the rows was the cost.** Removing the copy, the search for duplicate keys and the write-back gained 2%. Each of
