@@ -3,6 +3,7 @@ package dev.ebb.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ebb.cluster.TaskId;
+import dev.ebb.cluster.control.StateFootprint;
 import dev.ebb.cluster.control.TaskProgress;
 import dev.ebb.cluster.control.TaskReport;
 import dev.ebb.cluster.metadata.Deployment;
@@ -147,7 +148,8 @@ class ProgressSummaryTest {
             0,
             false,
             0,
-            progress),
+            progress,
+            new StateFootprint(0, 0)),
         1,
         DEPLOYMENT);
   }

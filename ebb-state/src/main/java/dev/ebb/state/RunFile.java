@@ -2,7 +2,9 @@ package dev.ebb.state;
 
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.cluster.io.ObjectRange;
+import dev.ebb.cluster.io.ObjectStore;
 import dev.ebb.state.format.RunIndex;
+import dev.ebb.state.format.RunRange;
 import dev.ebb.state.storage.LocalFile;
 import java.io.IOException;
 import java.util.List;
@@ -81,6 +83,15 @@ public record RunFile(
 
   public boolean matchesIndex(Bytes index) {
     return index.length() == indexBytes && RunIndex.computeChecksum(index) == indexChecksum;
+  }
+
+  /**
+   * Reads and verifies {@code range} in {@code objects}, into {@code buffer} if it fits. It blocks.
+   */
+  public Bytes readRange(ObjectStore objects, RunRange range, byte[] buffer) throws IOException {
+    var content = new Bytes(range.fitBuffer(buffer), 0, range.length());
+    objects.read(objectName, content.toByteBuffer(), objectPosition + range.position());
+    return range.verifyContent(content, name);
   }
 
   /** Reads and verifies the index in a local copy. It blocks. */

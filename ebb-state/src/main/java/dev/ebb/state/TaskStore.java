@@ -2,6 +2,7 @@ package dev.ebb.state;
 
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Encoder;
+import dev.ebb.cluster.control.StateFootprint;
 import dev.ebb.cluster.io.ObjectRange;
 import dev.ebb.state.cache.CacheEntry;
 import dev.ebb.state.storage.Bundle;
@@ -166,6 +167,10 @@ public interface TaskStore extends AutoCloseable {
 
   /** Returns the size of the runs and the dirty entries. */
   long getStateBytes();
+
+  default StateFootprint estimateFootprint() {
+    return new StateFootprint(getStateBytes(), 0);
+  }
 
   long getCachedBytes();
 

@@ -35,7 +35,8 @@ public record TaskReport(
     long cachedBytes,
     boolean isBackpressured,
     long deadLetterCount,
-    TaskProgress progress) {
+    TaskProgress progress,
+    StateFootprint footprint) {
   /** Creates the report of a task that has no {@link TaskProgress}. */
   public TaskReport(
       TaskId task,
@@ -67,7 +68,8 @@ public record TaskReport(
         cachedBytes,
         isBackpressured,
         deadLetterCount,
-        TaskProgress.EMPTY);
+        TaskProgress.EMPTY,
+        new StateFootprint(stateBytes, 0));
   }
 
   public TaskReport withDetail(String newDetail) {
@@ -86,7 +88,8 @@ public record TaskReport(
         cachedBytes,
         isBackpressured,
         deadLetterCount,
-        progress);
+        progress,
+        footprint);
   }
 
   /** What a task is doing. */

@@ -1,6 +1,8 @@
 package dev.ebb.state.engine;
 
 import dev.ebb.api.codec.Bytes;
+import dev.ebb.state.format.IndexPage;
+import dev.ebb.state.format.RunIndex;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -27,6 +29,8 @@ final class BlockFetcher {
 
   private record BlockId(Run run, int block) {}
 
+  private record PageId(Run run, int page) {}
+
   private record FetchedBlock(Bytes content, long lastUseTick) {}
 
   /** A read in progress. {@code preloads} run while its blocks are available. */
@@ -36,6 +40,7 @@ final class BlockFetcher {
   private final RunSet runSet;
   private final Consumer<Run> onRemoteRead;
   private final Set<BlockId> awaitedBlocks = new HashSet<>();
+  private final Set<PageId> awaitedPages = new HashSet<>();
   private final Map<BlockId, Fetch> fetchesByBlock = new HashMap<>();
   private final List<Runnable> waiters = new ArrayList<>();
 
@@ -44,6 +49,9 @@ final class BlockFetcher {
    * after progress, so a transaction that is retried finds every block that it has asked for.
    */
   private final LinkedHashMap<BlockId, FetchedBlock> fetchedBlocks = new LinkedHashMap<>();
+
+  /** Like {@link #fetchedBlocks}, these outlast an eviction until there is progress. */
+  private final Map<PageId, IndexPage> fetchedPages = new HashMap<>();
 
   /** The blocks of {@link #fetchWithNeighbors} that the transaction has not read yet. */
   private final Set<BlockId> unreadNeighbors = new HashSet<>();
@@ -59,6 +67,44 @@ final class BlockFetcher {
     this.services = services;
     this.runSet = runSet;
     this.onRemoteRead = onRemoteRead;
+  }
+
+  /** Returns a page of the index of {@code run}, or null if it must be fetched. */
+  @Nullable IndexPage tryGetPage(Run run, int page) {
+    IndexPage fetched = fetchedPages.isEmpty() ? null : fetchedPages.get(new PageId(run, page));
+    return fetched != null ? fetched : services.indexCache().tryGetPage(run, page);
+  }
+
+  /** Fetches an index page, which {@link #whenIdle} then waits for. */
+  void fetchPage(Run run, int page) {
+    var id = new PageId(run, page);
+    if (!admitsFetch() || !awaitedPages.add(id)) {
+      return;
+    }
+    RunIndex index = run.index;
+    requestedBytesSinceCommit +=
+        index.getHashesRange(page).length() + index.getEndsRange(page).length();
+    loadPage(
+        id,
+        content -> {
+          content.ifPresent(present -> fetchedPages.put(id, present));
+          awaitedPages.remove(id);
+          wakeWaitersIfIdle();
+        });
+  }
+
+  /** Like {@link #fetchPage}, but nothing waits. It may do nothing instead. */
+  void preloadPage(Run run, int page) {
+    if (fetchCount < MAX_PRELOAD_COUNT) {
+      fetchCount++;
+      loadPage(new PageId(run, page), _ -> fetchCount--);
+    }
+  }
+
+  private void loadPage(PageId id, Consumer<Optional<IndexPage>> callback) {
+    services
+        .parallelAccess()
+        .runOnLoop(() -> services.indexCache().loadPage(id.run, id.page, runSet.peer, callback));
   }
 
   @Nullable Bytes getFetchedBlock(Run run, int block) {
@@ -84,12 +130,10 @@ final class BlockFetcher {
    */
   void fetchExtent(Extent extent, Consumer<Bytes> onContent) {
     var id = new BlockId(extent.run(), extent.firstBlock());
-    // The first fetch is the one that blocks the task. Further ones are speculative.
-    boolean isAdmitted = awaitedBlocks.isEmpty() || requestedBytesSinceCommit < maxFetchedBytes;
-    if (!isAdmitted || !awaitedBlocks.add(id)) {
+    if (!admitsFetch() || !awaitedBlocks.add(id)) {
       return;
     }
-    requestedBytesSinceCommit += id.run.index.getBlockBytes(id.block);
+    requestedBytesSinceCommit += extent.page().getBlockBytes(id.block);
     if (!fetchesByBlock.containsKey(id)) {
       Fetch fetch = addFetch(extent, onContent);
       services.parallelAccess().runOnLoop(() -> startFetch(fetch));
@@ -104,35 +148,35 @@ final class BlockFetcher {
   void fetchWithNeighbors(Extent extent, long neighborBytes) {
     Run run = extent.run();
     int block = extent.firstBlock();
-    boolean isSpeculative = !awaitedBlocks.isEmpty();
+    boolean isSpeculative = !isIdle();
     run.demand.recordRestart(neighborBytes);
-    fetchExtent(new Extent(run, block, block + 1), _ -> {});
+    fetchExtent(new Extent(run, extent.page(), block), _ -> {});
     if (!isSpeculative) {
       long byteCount = Math.min(neighborBytes, MAX_UNREAD_NEIGHBOR_BYTES - unreadNeighborBytes) / 2;
-      fetchNeighbors(run, block, 1, byteCount);
-      fetchNeighbors(run, block, -1, byteCount);
+      fetchNeighbors(run, extent.page(), block, 1, byteCount);
+      fetchNeighbors(run, extent.page(), block, -1, byteCount);
     }
   }
 
   /**
    * Fetches the blocks next to {@code origin} in the direction of {@code step}, up to a known one.
    */
-  private void fetchNeighbors(Run run, int origin, int step, long maxBytes) {
+  private void fetchNeighbors(Run run, IndexPage page, int origin, int step, long maxBytes) {
     int last = origin;
     long remainingBytes = maxBytes;
-    while (isMissing(run, last + step) && run.index.getBlockBytes(last + step) <= remainingBytes) {
+    while (isMissing(run, page, last + step) && page.getBlockBytes(last + step) <= remainingBytes) {
       last += step;
-      remainingBytes -= run.index.getBlockBytes(last);
+      remainingBytes -= page.getBlockBytes(last);
     }
     int end = step > 0 ? last + 1 : origin;
     for (int first = step > 0 ? origin + 1 : last; first < end; ) {
       var extent =
           new Extent(
-              run, first, Math.min(end, run.index.findEndBlock(first, MAX_NEIGHBOR_EXTENT_BYTES)));
+              run, page, first, Math.min(end, page.findEndBlock(first, MAX_NEIGHBOR_EXTENT_BYTES)));
       for (BlockId id : listBlocks(extent)) {
         awaitedBlocks.add(id);
         if (unreadNeighbors.add(id)) {
-          unreadNeighborBytes += run.index.getBlockBytes(id.block);
+          unreadNeighborBytes += page.getBlockBytes(id.block);
         }
       }
       Fetch fetch = addFetch(extent, _ -> {});
@@ -141,9 +185,9 @@ final class BlockFetcher {
     }
   }
 
-  private boolean isMissing(Run run, int block) {
-    return block >= 0
-        && block < run.index.getBlockCount()
+  private boolean isMissing(Run run, IndexPage page, int block) {
+    return block >= page.getFirstBlock()
+        && block < page.getEndBlock()
         && !isFetching(run, block)
         && !fetchedBlocks.containsKey(new BlockId(run, block));
   }
@@ -167,7 +211,7 @@ final class BlockFetcher {
 
   /** Runs {@code action} once all blocks of {@link #fetchExtent} are here, which may be at once. */
   void whenIdle(Runnable action) {
-    if (awaitedBlocks.isEmpty()) {
+    if (isIdle()) {
       action.run();
     } else {
       waiters.add(action);
@@ -189,6 +233,9 @@ final class BlockFetcher {
   }
 
   void releaseExcessBlocks() {
+    if (!fetchedPages.isEmpty()) {
+      fetchedPages.clear();
+    }
     while (fetchedBytes > maxFetchedBytes) {
       dropBlock(fetchedBlocks.firstEntry().getKey());
     }
@@ -200,7 +247,10 @@ final class BlockFetcher {
 
   void dropIdleBlocks() {
     tickCount++;
-    while (awaitedBlocks.isEmpty()
+    if (isIdle() && fetchedBlocks.isEmpty()) {
+      fetchedPages.clear();
+    }
+    while (isIdle()
         && !fetchedBlocks.isEmpty()
         && tickCount - fetchedBlocks.firstEntry().getValue().lastUseTick() > MAX_IDLE_TICK_COUNT) {
       dropBlock(fetchedBlocks.firstEntry().getKey());
@@ -231,13 +281,13 @@ final class BlockFetcher {
   private void fetchRemotely(Fetch fetch) {
     Extent extent = fetch.extent;
     Run run = extent.run();
-    run.demand.recordRemoteRead(run.index.getBlockBytes(extent.firstBlock()));
+    run.demand.recordRemoteRead(extent.page().getBlockBytes(extent.firstBlock()));
     onRemoteRead.accept(run);
     services
         .remoteReader()
         .read(
             run.createRequest(
-                extent.firstBlock(), extent.endBlock(), /* isUrgent= */ true, runSet.peer),
+                extent.getRange(), /* isUrgent= */ true, runSet.peer, () -> !extent.isLocal()),
             result -> finishFetch(fetch, result));
   }
 
@@ -250,7 +300,20 @@ final class BlockFetcher {
       keepBlocks(fetch, blocks, result.get());
     }
     blocks.forEach(awaitedBlocks::remove);
-    if (awaitedBlocks.isEmpty()) {
+    wakeWaitersIfIdle();
+  }
+
+  private boolean isIdle() {
+    return awaitedBlocks.isEmpty() && awaitedPages.isEmpty();
+  }
+
+  /** The first fetch is the one that blocks the task. Further ones are speculative. */
+  private boolean admitsFetch() {
+    return isIdle() || requestedBytesSinceCommit < maxFetchedBytes;
+  }
+
+  private void wakeWaitersIfIdle() {
+    if (isIdle()) {
       List<Runnable> ready = List.copyOf(waiters);
       waiters.clear();
       ready.forEach(Runnable::run);

@@ -6,15 +6,18 @@ import dev.ebb.state.StateUnavailableException;
 import dev.ebb.state.cache.CacheEntry;
 import dev.ebb.state.cache.TaskCache;
 import dev.ebb.state.engine.ReadAhead.Window;
+import dev.ebb.state.format.BloomFilter;
 import dev.ebb.state.format.EntryCursor;
+import dev.ebb.state.format.IndexPage;
+import dev.ebb.state.format.KeyHash;
 import dev.ebb.state.format.KeyOrder;
-import dev.ebb.state.format.RunIndex;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Brings entries from a task's runs into its cache. It never waits for the disk or the network. */
@@ -61,6 +64,7 @@ final class CacheLoader {
     long entry =
         tryLoadEntry(
             key,
+            fetcher::fetchPage,
             neighborBytes == 0
                 ? this::fetchWindow
                 : (_, window) -> fetcher.fetchWithNeighbors(window.extent(), neighborBytes));
@@ -79,7 +83,7 @@ final class CacheLoader {
     memory.enforceBudgetIfGrown();
     long entry = cache.find(key);
     if (entry == CacheEntry.NONE) {
-      entry = tryLoadEntry(key, this::fetchWindow);
+      entry = tryLoadEntry(key, fetcher::fetchPage, this::fetchWindow);
     }
     if (entry == CacheEntry.NONE) {
       return false;
@@ -114,19 +118,20 @@ final class CacheLoader {
   void preloadEntry(Encoder key) {
     if (!cache.tryMarkHot(key)) {
       memory.enforceBudgetIfGrown();
-      tryLoadEntry(key, this::preloadWindow);
+      tryLoadEntry(key, fetcher::preloadPage, this::preloadWindow);
     }
   }
 
   /** Call it at the first read of a cached entry, whose address stays valid. */
   void preloadSuccessor(Encoder key) {
     if (readAhead.advanceSequence(key, successor)) {
-      tryLoadEntry(successor, this::preloadWindow);
+      tryLoadEntry(successor, fetcher::preloadPage, this::preloadWindow);
     }
   }
 
-  /** Returns {@link CacheEntry#NONE} after passing a read that must wait to {@code onMiss}. */
-  private long tryLoadEntry(Encoder key, BiConsumer<Encoder, Window> onMiss) {
+  /** Returns {@link CacheEntry#NONE} after passing a read that must wait to a callback. */
+  private long tryLoadEntry(
+      Encoder key, ObjIntConsumer<Run> onPageMiss, BiConsumer<Encoder, Window> onMiss) {
     Bytes keyBytes = key.asBytes();
     Optional<Bytes> retained = retainedValues.isEmpty() ? null : retainedValues.get(keyBytes);
     if (retained != null) {
@@ -135,17 +140,27 @@ final class CacheLoader {
           key, value.array(), 0, retained.isPresent() ? value.length() : EntryCursor.TOMBSTONE);
     }
     long hash = KeyOrder.computeHash(key);
+    long filterHash = KeyHash.mix(hash);
+    long mask = BloomFilter.computeMask(filterHash);
     List<Run> runs = runSet.getRuns();
     for (int index = runs.size() - 1; index >= 0; index--) {
       Run run = runs.get(index);
-      run.probeCount++;
-      int block = run.index.findBlock(keyBytes, hash);
-      if (block == RunIndex.NO_BLOCK) {
+      if (!(run.index.isLegacy()
+          ? run.resident.probe(keyBytes, hash)
+          : run.resident.probe(hash, filterHash, mask))) {
         continue;
       }
+      long sortHash = run.index.getSortHash(keyBytes, hash);
+      int pageNumber = run.index.findPage(sortHash);
+      IndexPage page = fetcher.tryGetPage(run, pageNumber);
+      if (page == null) {
+        onPageMiss.accept(run, pageNumber);
+        return CacheEntry.NONE;
+      }
+      int block = page.findBlock(sortHash);
       Bytes content = fetcher.getFetchedBlock(run, block);
       if (content == null) {
-        Window window = readAhead.chooseWindow(key, hash, run, block);
+        Window window = readAhead.chooseWindow(key, hash, new Extent(run, page, block));
         content = tryReadFirstBlock(window);
         if (content == null) {
           onMiss.accept(key, window);
@@ -157,6 +172,7 @@ final class CacheLoader {
         return cache.insertClean(
             key, cursor.getArray(), cursor.getValueOffset(), cursor.getValueLength());
       }
+      run.resident.wastedReadCount++;
     }
     return cache.insertClean(key, Bytes.EMPTY.array(), 0, EntryCursor.TOMBSTONE);
   }

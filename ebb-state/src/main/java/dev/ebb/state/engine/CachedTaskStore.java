@@ -2,6 +2,7 @@ package dev.ebb.state.engine;
 
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Encoder;
+import dev.ebb.cluster.control.StateFootprint;
 import dev.ebb.cluster.io.ObjectRange;
 import dev.ebb.state.BulkRead;
 import dev.ebb.state.ChangeFeed;
@@ -342,6 +343,13 @@ final class CachedTaskStore implements TaskStore, Flusher.Listener {
   }
 
   @Override
+  public StateFootprint estimateFootprint() {
+    return new StateFootprint(
+        getStateBytes() - merger.estimateGarbageBytes(),
+        getRuns().stream().mapToLong(run -> run.index.getFilterBytes()).sum());
+  }
+
+  @Override
   public long getCachedBytes() {
     return cache.getAllocatedBytes();
   }
@@ -462,7 +470,7 @@ final class CachedTaskStore implements TaskStore, Flusher.Listener {
   }
 
   void tick() {
-    merger.mergeIfExpired();
+    merger.tick();
     fetcher.dropIdleBlocks();
     cache.trimBuffers();
   }

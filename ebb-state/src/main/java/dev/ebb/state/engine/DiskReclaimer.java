@@ -71,10 +71,8 @@ final class DiskReclaimer {
       Optional<Run> oldest = store.getRuns().stream().filter(Run::isEvictable).findFirst();
       if (oldest.isPresent()) {
         Run run = oldest.get();
-        evictedBytes += run.index.getPosition(run.localBlockCount);
-        run.localBlockCount = 0;
-        run.demand.clearDemand();
-        services.files().evict(run.localFile);
+        evictedBytes += run.index.estimatePosition(run.localBlockCount);
+        run.evict(services.files());
         candidates.add(store);
       }
     }

@@ -4,8 +4,8 @@ import dev.ebb.api.codec.Bytes;
 import dev.ebb.cluster.background.BackgroundJob;
 import dev.ebb.cluster.background.BackgroundScheduler.Priority;
 import dev.ebb.cluster.io.DiskFile;
-import dev.ebb.state.storage.RemoteReader;
-import java.io.IOException;
+import dev.ebb.state.format.IndexPage;
+import dev.ebb.state.format.RunRange;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -57,8 +57,7 @@ final class Downloader {
     for (Run run : runSet.getRuns().reversed()) {
       byteCount += run.index.getDataBytes();
       if (byteCount <= MAX_URGENT_BYTES_PER_TASK && !run.isLocal()) {
-        reserveRun(run);
-        readChunk(new Chunk(runSet, run, run.localBlockCount, run.index.getBlockCount(), true));
+        startUrgentChunk(runSet, run);
       }
     }
   }
@@ -68,16 +67,8 @@ final class Downloader {
    * wait for those, and their reads leave no spare CPU time, so this is not paced.
    */
   void downloadUrgently(RunSet runSet, Run run) {
-    int firstBlock = run.localBlockCount;
     if (!run.isLocal() && !run.isReleased && !busyRuns.contains(run) && getBenefitRatio(run) >= 1) {
-      reserveRun(run);
-      readChunk(
-          new Chunk(
-              runSet,
-              run,
-              firstBlock,
-              run.index.findEndBlock(firstBlock, MAX_URGENT_BYTES_PER_TASK),
-              true));
+      startUrgentChunk(runSet, run);
     }
   }
 
@@ -93,7 +84,7 @@ final class Downloader {
 
   private static double getBenefitRatio(Run run) {
     return run.demand.getBenefitRatio(
-        run.index.getDataBytes() - run.index.getPosition(run.localBlockCount));
+        run.index.getDataBytes() - run.index.estimatePosition(run.localBlockCount));
   }
 
   private Optional<Chunk> findBestChunk() {
@@ -107,14 +98,11 @@ final class Downloader {
         if (run.isLocal() || busyRuns.contains(run)) {
           continue;
         }
-        int firstBlock = run.localBlockCount;
         double ratio =
             (allowsOptional ? getBenefitRatio(run) : 0) + (run.demand.isRequired() ? 1 : 0);
         if (ratio >= bestRatio) {
           bestRatio = ratio;
-          best =
-              new Chunk(
-                  runSet, run, firstBlock, run.index.findEndBlock(firstBlock, chunkBytes), false);
+          best = new Chunk(runSet, run, run.localBlockCount, chunkBytes, false);
         }
       }
     }
@@ -129,12 +117,17 @@ final class Downloader {
       job.setDeadline(Duration.ZERO);
     }
     job.submitStep(
-        chunk.getByteCount() * BackgroundJob.TRANSFER_NANOS_PER_BYTE,
+        chunk.estimateByteCount() * BackgroundJob.TRANSFER_NANOS_PER_BYTE,
         () -> {
           isWaiting = false;
           readChunk(chunk);
           startDownloads();
         });
+  }
+
+  private void startUrgentChunk(RunSet runSet, Run run) {
+    reserveRun(run);
+    readChunk(new Chunk(runSet, run, run.localBlockCount, MAX_URGENT_BYTES_PER_TASK, true));
   }
 
   private void reserveRun(Run run) {
@@ -144,38 +137,72 @@ final class Downloader {
 
   private void readChunk(Chunk chunk) {
     Run run = chunk.run();
-    RemoteReader.Request request =
-        run.createRequest(
-            chunk.firstBlock(), chunk.endBlock(), chunk.isUrgent(), chunk.runSet().peer);
+    int pageNumber = run.index.getPageOfBlock(chunk.firstBlock());
+    IndexPage page = run.resident.getPage(pageNumber);
+    if (page != null) {
+      readBlocks(chunk, page);
+      return;
+    }
+    services
+        .indexCache()
+        .loadPage(
+            run,
+            pageNumber,
+            chunk.runSet().peer,
+            result ->
+                result.ifPresentOrElse(loaded -> readBlocks(chunk, loaded), () -> finish(chunk)));
+  }
+
+  private void readBlocks(Chunk chunk, IndexPage page) {
+    Run run = chunk.run();
+    int endBlock = page.findEndBlock(chunk.firstBlock(), chunk.maxBytes());
+    RunRange blocks = page.getRange(chunk.firstBlock(), endBlock);
+    // The index comes last, so that a partial file is never taken for a complete one.
+    RunRange range =
+        endBlock == run.index.getBlockCount() ? blocks.append(run.getIndexRange()) : blocks;
     services
         .remoteReader()
         .read(
-            request,
+            run.createRequest(
+                range, chunk.isUrgent(), chunk.runSet().peer, () -> run.localBlockCount < endBlock),
             result ->
-                result.ifPresentOrElse(blocks -> writeChunk(chunk, blocks), () -> finish(chunk)));
+                result.ifPresentOrElse(
+                    content -> writeChunk(chunk, range.position(), content, endBlock),
+                    () -> finish(chunk)));
   }
 
-  private void writeChunk(Chunk chunk, Bytes blocks) {
+  private void writeChunk(Chunk chunk, int position, Bytes content, int endBlock) {
     services
         .background()
         .run(
             () -> {
               services.files().requireSpace(DiskReserves.DOWNLOAD_BYTES);
-              chunk.write(blocks);
+              DiskFile file = chunk.run().localFile.open();
+              file.write(content.toByteBuffer(), position);
+              // The kernel would otherwise write hundreds of megabytes at once, and delay the log.
+              if (!chunk.isUrgent()) {
+                file.sync();
+              }
               return chunk;
             },
-            this::onWritten,
+            _ -> onWritten(chunk, endBlock, content.length()),
             failure -> {
               LOG.warn("Cannot copy {} to disk: {}", chunk.run().file.name(), failure.toString());
               services.background().schedule(DISK_RETRY_DELAY, () -> finish(chunk));
             });
   }
 
-  private void onWritten(Chunk chunk) {
+  private void onWritten(Chunk chunk, int endBlock, int byteCount) {
     Run run = chunk.run();
     // A read may have found an earlier block damaged meanwhile.
     if (run.localBlockCount == chunk.firstBlock()) {
-      run.localBlockCount = chunk.endBlock();
+      run.localBlockCount = endBlock;
+    }
+    if (chunk.isUrgent() && !run.isLocal() && byteCount < chunk.maxBytes()) {
+      // The chunk ended with its index page.
+      readChunk(
+          new Chunk(chunk.runSet(), run, run.localBlockCount, chunk.maxBytes() - byteCount, true));
+      return;
     }
     Runnable onRunLocal = tasks.get(chunk.runSet());
     if (run.isLocal() && onRunLocal != null) {
@@ -190,22 +217,9 @@ final class Downloader {
     startDownloads();
   }
 
-  private record Chunk(RunSet runSet, Run run, int firstBlock, int endBlock, boolean isUrgent) {
-    int getByteCount() {
-      return run.index.getPosition(endBlock) - run.index.getPosition(firstBlock);
-    }
-
-    /** Writes the index last, so that a partial file is never taken for a complete one. */
-    void write(Bytes blocks) throws IOException {
-      DiskFile file = run.localFile.open();
-      file.write(blocks.toByteBuffer(), run.index.getPosition(firstBlock));
-      if (endBlock == run.index.getBlockCount()) {
-        file.write(run.index.encode().toByteBuffer(), run.index.getDataBytes());
-      }
-      // The kernel would otherwise write hundreds of megabytes at once, and delay the log.
-      if (!isUrgent) {
-        file.sync();
-      }
+  private record Chunk(RunSet runSet, Run run, int firstBlock, int maxBytes, boolean isUrgent) {
+    int estimateByteCount() {
+      return Math.min(maxBytes, run.index.getDataBytes() - run.index.estimatePosition(firstBlock));
     }
   }
 }

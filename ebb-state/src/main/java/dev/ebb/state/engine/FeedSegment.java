@@ -4,11 +4,15 @@ import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.state.StateUnavailableException;
 import dev.ebb.state.format.EntryCursor;
+import dev.ebb.state.format.IndexPage;
+import dev.ebb.state.format.RunRange;
 import dev.ebb.state.standby.ChunkKind;
 import dev.ebb.state.storage.Background;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A part of the stream that waits in a {@link StoreFeed}. */
@@ -82,6 +86,7 @@ sealed interface FeedSegment {
     private int runIndex;
     private long scannedBytes;
     private boolean isFetching;
+    private @Nullable IndexPage fetchedPage;
     private @Nullable Bytes fetchedBlocks;
     private @Nullable IOException failure;
 
@@ -126,7 +131,12 @@ sealed interface FeedSegment {
 
     private void appendEntry(Run run, Encoder chunk) throws IOException {
       if (scanner == null) {
-        scanner = new RunScanner(run.index, (first, end, _) -> readBlocks(run, first, end));
+        scanner =
+            new RunScanner(
+                run.index,
+                page -> readPage(run, page),
+                (range, _) -> readBlocks(run, range),
+                RunScanner.BUFFER_BYTES);
       }
       if (scanner.advance()) {
         scanner.getEntry().copyEntry(chunk);
@@ -137,33 +147,43 @@ sealed interface FeedSegment {
       }
     }
 
-    private Bytes readBlocks(Run run, int firstBlock, int endBlock) throws IOException {
-      if (failure != null) {
-        throw failure;
+    private IndexPage readPage(Run run, int page) throws IOException {
+      IndexPage content = fetchedPage != null ? fetchedPage : run.resident.getPage(page);
+      fetchedPage = null;
+      if (content == null) {
+        throw startFetch(() -> run.index.readPage(page, run), fetched -> fetchedPage = fetched);
       }
-      Bytes blocks =
-          fetchedBlocks != null ? fetchedBlocks : run.tryReadBlocks(firstBlock, endBlock);
+      return content;
+    }
+
+    private Bytes readBlocks(Run run, RunRange range) throws IOException {
+      Bytes blocks = fetchedBlocks != null ? fetchedBlocks : run.tryRead(range);
       fetchedBlocks = null;
       if (blocks == null) {
-        fetchBlocks(run, firstBlock, endBlock);
-        throw StateUnavailableException.READS_PENDING;
+        throw startFetch(() -> run.read(range), fetched -> fetchedBlocks = fetched);
       }
       return blocks;
     }
 
-    private void fetchBlocks(Run run, int firstBlock, int endBlock) {
+    /** Returns the exception that suspends the scan, unless an earlier fetch has failed. */
+    private <T> StateUnavailableException startFetch(Callable<T> read, Consumer<T> onRead)
+        throws IOException {
+      if (failure != null) {
+        throw failure;
+      }
       isFetching = true;
       output.retain();
       background.run(
-          () -> run.readBlocks(firstBlock, endBlock, Bytes.EMPTY.array()),
-          blocks -> {
-            fetchedBlocks = blocks;
+          read,
+          content -> {
+            onRead.accept(content);
             finishFetch();
           },
           cause -> {
             failure = cause;
             finishFetch();
           });
+      return StateUnavailableException.READS_PENDING;
     }
 
     private void finishFetch() {

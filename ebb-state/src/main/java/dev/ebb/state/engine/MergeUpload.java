@@ -6,6 +6,7 @@ import dev.ebb.cluster.io.Cancellable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -13,52 +14,77 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Uploads the output of a large merge before it replaces its inputs. The next checkpoint or
- * migration would otherwise wait for it, and so it would have to go at full speed.
+ * migration would otherwise wait for it, and so it would have to go at full speed. An output that
+ * the disk cannot hold is uploaded while it is written.
  */
 final class MergeUpload {
   private static final Logger LOG = LoggerFactory.getLogger(MergeUpload.class);
   private static final Duration DEADLINE_UPDATE_INTERVAL = Duration.ofMillis(500);
 
   private final StateServices services;
-  private final List<Run> runs;
   private final RunBuilder.Listener merge;
   private final BackgroundJob job;
+
+  /** A prefix of the output. An upload that failed may have taken effect too. */
+  private final List<Run> attemptedRuns = new ArrayList<>();
+
   private volatile boolean isCancelled;
 
-  /** Prepares an upload that follows the timeout and the cancellation of {@code merge}. */
-  MergeUpload(StateServices services, List<Run> runs, RunBuilder.Listener merge) {
+  /** Prepares uploads that follow the timeout and the cancellation of {@code merge}. */
+  MergeUpload(StateServices services, RunBuilder.Listener merge) {
     this.services = services;
-    this.runs = runs;
     this.merge = merge;
     job = services.scheduler().createJob(Priority.MERGE);
   }
 
   /**
-   * Runs {@code onDone} unless the merge is cancelled, in which case it discards the runs and runs
-   * {@code onCancelled}. After a failure, the next checkpoint uploads them.
+   * Tries once to upload the runs that {@code output} has gained, and then runs {@code onDone}.
+   * After a failure, the first checkpoint that lists them uploads them.
    */
-  void start(Runnable onDone, Runnable onCancelled) {
+  void uploadNewRuns(List<Run> output, Runnable onDone) {
+    List<Run> runs = List.copyOf(output.subList(attemptedRuns.size(), output.size()));
+    if (runs.isEmpty()) {
+      onDone.run();
+      return;
+    }
+    attemptedRuns.addAll(runs);
     job.setDeadline(merge.getTimeout(), Run.sumSizes(runs) * BackgroundJob.TRANSFER_NANOS_PER_BYTE);
     Cancellable updates =
         services.loop().schedulePeriodically(DEADLINE_UPDATE_INTERVAL, this::followMerge);
     Consumer<Boolean> finish =
         isUploaded -> {
           updates.cancel();
-          if (merge.isCancelled()) {
-            discardRuns();
-            onCancelled.run();
-            return;
-          }
           for (Run run : runs) {
             run.isUploaded = isUploaded;
-            // An upload that failed may have taken effect too.
             run.awaitsListing = true;
           }
           onDone.run();
         };
     services
         .background()
-        .runAtPriority(/* isUrgent= */ false, this::uploadRuns, finish, _ -> finish.accept(false));
+        .runAtPriority(merge.isUrgent(), () -> uploadRuns(runs), finish, _ -> finish.accept(false));
+  }
+
+  /** Deletes the local copies of the uploaded runs. */
+  void evictRuns() {
+    attemptedRuns.stream()
+        .filter(run -> run.isLocal() && run.isEvictable())
+        .forEach(run -> run.evict(services.files()));
+  }
+
+  /** No checkpoint has listed these objects. If they remain, the task's next epoch deletes them. */
+  void deleteObjects() {
+    for (Run run : attemptedRuns) {
+      services
+          .background()
+          .run(
+              () -> {
+                services.objectStore().delete(run.file.name());
+                return run;
+              },
+              _ -> {},
+              failure -> LOG.warn("Cannot delete {}: {}", run.file.name(), failure.toString()));
+    }
   }
 
   private void followMerge() {
@@ -66,7 +92,7 @@ final class MergeUpload {
     isCancelled = merge.isCancelled();
   }
 
-  private boolean uploadRuns() throws IOException {
+  private boolean uploadRuns(List<Run> runs) throws IOException {
     for (Run run : runs) {
       RunScanner.verifyFile(run);
       services.objectStore().upload(run.file.name(), run.localFile.open(), this::awaitChunk);
@@ -79,21 +105,5 @@ final class MergeUpload {
       throw new UncheckedIOException(new IOException("the merge was cancelled"));
     }
     job.awaitTransfer(byteCount);
-  }
-
-  /** No checkpoint has listed these objects. If they remain, the task's next epoch deletes them. */
-  private void discardRuns() {
-    for (Run run : runs) {
-      run.localFile.discard();
-      services
-          .background()
-          .run(
-              () -> {
-                services.objectStore().delete(run.file.name());
-                return run;
-              },
-              _ -> {},
-              failure -> LOG.warn("Cannot delete {}: {}", run.file.name(), failure.toString()));
-    }
   }
 }

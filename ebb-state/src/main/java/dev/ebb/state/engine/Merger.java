@@ -1,20 +1,22 @@
 package dev.ebb.state.engine;
 
-import dev.ebb.state.format.EntrySource;
-import dev.ebb.state.format.MergedSource;
-import dev.ebb.state.format.ResortedSource;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Merges the local runs of one task, one range at a time. It starts disabled. */
-final class Merger {
+/**
+ * Merges the runs of one task, one range at a time. It starts disabled. Remote runs are downloaded
+ * first if the disk has room for that, and otherwise read from the object store.
+ */
+final class Merger implements Merge.Owner {
   private static final Logger LOG = LoggerFactory.getLogger(Merger.class);
   private static final Duration RETRY_DELAY = Duration.ofSeconds(10);
 
@@ -27,20 +29,30 @@ final class Merger {
   private final RunSet runSet;
   private final Supplier<Expiry> expiry;
   private final LongSupplier maxBacklog;
+  private final GarbageEstimator garbage;
   private final MergePolicy policy;
   private boolean isEnabled;
   private boolean isBusy;
   private int settledRunCount;
 
-  /** Counts the calls of {@link #cancelMerge}. */
-  private int generation;
+  private @Nullable Merge merge;
+
+  /** Whether the last choice had to leave out some runs. */
+  private boolean hasSkippedRuns;
+
+  /** What lookups had cost at the last choice. */
+  private long decidedLookupNanos;
+
+  /** Gives local merges their turn while the object store fails. */
+  private boolean hasJustFailed;
 
   Merger(StateServices services, RunSet runSet, Supplier<Expiry> expiry, LongSupplier maxBacklog) {
     this.expiry = expiry;
     this.services = services;
     this.runSet = runSet;
     this.maxBacklog = maxBacklog;
-    policy = new MergePolicy(services.getLargeRunBytes());
+    garbage = new GarbageEstimator(services.indexCache(), this::mergeIfNeeded);
+    policy = new MergePolicy(services, garbage);
     settledRunCount = runSet.getRuns().size();
   }
 
@@ -57,7 +69,9 @@ final class Merger {
 
   /** Discards the merge in progress. It starts again if merges are enabled. */
   void cancelMerge() {
-    generation++;
+    if (merge != null) {
+      merge.cancel();
+    }
   }
 
   /** Returns how many runs the store has gained since it last needed no merge. */
@@ -72,150 +86,104 @@ final class Merger {
     }
   }
 
-  /** Call it periodically, since entries expire without a flush. */
-  void mergeIfExpired() {
-    if (MergePolicy.findExpiredRun(runSet.getRuns(), expiry.get().time()).isPresent()) {
+  /** Call it periodically, since lookups, expiry and a low disk call for merges without a flush. */
+  void tick() {
+    long lookupNanos = LookupCosts.sumLookupNanos(runSet.getRuns());
+    if ((hasSkippedRuns && services.isDiskLow())
+        || lookupNanos - decidedLookupNanos > MergePolicy.MIN_GAIN_NANOS
+        || MergePolicy.findExpiredRun(runSet.getRuns(), expiry.get().time()).isPresent()) {
       mergeIfNeeded();
     }
   }
 
-  private void startMerge() {
-    List<Run> runs = runSet.getRuns();
+  /** Returns the size of the superseded and expired entries in the runs. */
+  long estimateGarbageBytes() {
+    garbage.updateRuns(runSet.getRuns());
     long expiryTime = expiry.get().time();
-    OptionalInt expired = MergePolicy.findExpiredRun(runs, expiryTime);
-    if (isEnabled && expired.isPresent() && tryRewriteRun(runs, expired.getAsInt())) {
+    return IntStream.range(0, runSet.getRuns().size())
+        .mapToLong(index -> garbage.estimateGarbageBytes(index, expiryTime))
+        .sum();
+  }
+
+  @Override
+  public Duration getBacklogTimeout() {
+    return CHECKPOINT_INTERVAL.multipliedBy(Math.max(MAX_BACKLOG - maxBacklog.getAsLong(), 0));
+  }
+
+  @Override
+  public void onMergeEnded(@Nullable IOException failure) {
+    merge = null;
+    if (failure == null) {
+      resume();
       return;
     }
+    hasJustFailed = true;
+    if (failure instanceof Run.DamagedRunException damage) {
+      damage.recover(services.loop());
+    } else {
+      LOG.warn("Cannot merge the runs of {}, retrying: {}", runSet, failure.toString());
+    }
+    services.background().schedule(RETRY_DELAY, this::resume);
+  }
+
+  private void startMerge() {
+    Optional<MergePolicy.Range> range = isEnabled ? chooseRange() : Optional.empty();
+    hasJustFailed = false;
+    if (range.isPresent()) {
+      merge = new Merge(services, runSet, range.get(), this);
+      merge.start(expiry.get());
+    } else {
+      isBusy = false;
+      services.mergePermits().release();
+    }
+  }
+
+  private Optional<MergePolicy.Range> chooseRange() {
+    List<Run> runs = runSet.getRuns();
+    long expiryTime = expiry.get().time();
+    decidedLookupNanos = LookupCosts.sumLookupNanos(runs);
+    hasSkippedRuns = !runs.stream().allMatch(this::isMergeable);
+    OptionalInt expired = MergePolicy.findExpiredRun(runs, expiryTime);
+    if (expired.isPresent() && requestRun(runs.get(expired.getAsInt()))) {
+      return Optional.of(new MergePolicy.Range(expired.getAsInt(), expired.getAsInt() + 1));
+    }
     int legacyCount = (int) runs.stream().takeWhile(run -> run.index.isLegacy()).count();
-    int firstLocal = runs.size();
-    while (isEnabled && firstLocal > legacyCount && isMergeable(runs.get(firstLocal - 1))) {
-      firstLocal--;
+    int firstMergeable = runs.size();
+    while (firstMergeable > legacyCount && isMergeable(runs.get(firstMergeable - 1))) {
+      firstMergeable--;
     }
-    if (isEnabled && firstLocal > legacyCount) {
+    garbage.updateRuns(runs);
+    if (firstMergeable > legacyCount) {
       // Without this, each move would leave small runs and garbage behind for good.
-      // Merely to have fewer large runs would not repay their download.
       policy
-          .chooseRuns(runs, legacyCount, services.getLargeRunBytes(), expiryTime)
-          .ifPresent(
-              range ->
-                  runs.subList(range.start(), range.end())
-                      .forEach(run -> run.demand.requireDownload()));
+          .chooseDownloads(runs, legacyCount, expiryTime)
+          .ifPresent(range -> runs.subList(range.start(), range.end()).forEach(this::requestRun));
     }
-    policy
-        .chooseRuns(runs, firstLocal, services.maxRunBytes(), expiryTime)
-        .ifPresentOrElse(
-            range -> new Merge(runs, range).start(),
-            () -> {
-              settledRunCount = runs.size();
-              // The newest legacy run is converted first, so the others remain a prefix.
-              if (!isEnabled || legacyCount == 0 || !tryRewriteRun(runs, legacyCount - 1)) {
-                isBusy = false;
-                services.mergePermits().release();
-              }
-            });
+    Optional<MergePolicy.Range> range = policy.chooseMerge(runs, firstMergeable, expiryTime);
+    if (range.isPresent()) {
+      return range;
+    }
+    settledRunCount = runs.size();
+    // The newest legacy run is converted first, so the others remain a prefix.
+    return legacyCount > 0 && requestRun(runs.get(legacyCount - 1))
+        ? Optional.of(new MergePolicy.Range(legacyCount - 1, legacyCount))
+        : Optional.empty();
   }
 
-  /** Starts a merge of one run, or its download. */
-  private boolean tryRewriteRun(List<Run> runs, int index) {
-    Run run = runs.get(index);
-    run.demand.requireDownload();
-    if (!isMergeable(run)) {
-      return false;
+  /** Returns whether {@code run} can be merged now, and has it downloaded if the disk has room. */
+  private boolean requestRun(Run run) {
+    if (!services.isDiskLow()) {
+      run.demand.requireDownload();
     }
-    new Merge(runs, new MergePolicy.Range(index, index + 1)).start();
-    return true;
+    return isMergeable(run);
   }
 
-  private static boolean isMergeable(Run run) {
-    return run.isLocal() && !run.awaitsListing;
+  private boolean isMergeable(Run run) {
+    return !run.awaitsListing && (run.isLocal() || (services.isDiskLow() && !hasJustFailed));
   }
 
   private void resume() {
     isBusy = false;
     mergeIfNeeded();
-  }
-
-  /** Flushes only append runs, so the range stays valid while the merge runs. */
-  private final class Merge implements RunBuilder.Listener {
-    private final int startGeneration = generation;
-    private final MergePolicy.Range range;
-    private final List<Run> olderRuns;
-    private final List<Run> inputs;
-
-    Merge(List<Run> runs, MergePolicy.Range range) {
-      this.range = range;
-      olderRuns = runs.subList(0, range.start());
-      inputs = runs.subList(range.start(), range.end());
-    }
-
-    void start() {
-      inputs.forEach(run -> run.localFile.retain());
-      EntrySource source =
-          inputs.getFirst().index.isLegacy()
-              ? new ResortedSource(new RunScanner(inputs.getFirst()), services.getLargeRunBytes())
-              : new MergedSource(inputs.stream().map(RunScanner::new).toList());
-      new RunBuilder(
-              services,
-              source,
-              Run.sumSizes(inputs),
-              hash -> Run.mayContain(olderRuns, hash),
-              expiry.get(),
-              runSet::createName,
-              RunBuilder.Kind.MERGE)
-          .start(this);
-    }
-
-    @Override
-    public boolean isUrgent() {
-      return getTimeout().isZero();
-    }
-
-    @Override
-    public boolean isCancelled() {
-      return generation != startGeneration;
-    }
-
-    @Override
-    public Duration getTimeout() {
-      return CHECKPOINT_INTERVAL.multipliedBy(Math.max(MAX_BACKLOG - maxBacklog.getAsLong(), 0));
-    }
-
-    @Override
-    public void onSuccess(List<Run> runs) {
-      releaseResources();
-      long sizeBytes = Run.sumSizes(runs);
-      // A checkpoint during the upload must upload the missing inputs too.
-      long missingBytes = Run.sumSizes(inputs.stream().filter(run -> !run.isUploaded).toList());
-      if (sizeBytes >= services.getLargeRunBytes() && !isUrgent() && missingBytes < sizeBytes / 2) {
-        new MergeUpload(services, runs, this).start(() -> replaceInputs(runs), Merger.this::resume);
-      } else {
-        replaceInputs(runs);
-      }
-    }
-
-    @Override
-    public void onAbort(@Nullable IOException failure) {
-      releaseResources();
-      if (failure == null || isCancelled()) {
-        resume();
-        return;
-      }
-      if (failure instanceof Run.DamagedRunException damage) {
-        damage.recover(services.loop());
-      } else {
-        LOG.warn("Cannot merge the runs of {}, retrying: {}", runSet, failure.toString());
-      }
-      services.background().schedule(RETRY_DELAY, Merger.this::resume);
-    }
-
-    private void replaceInputs(List<Run> runs) {
-      runSet.replace(range.start(), range.end(), runs);
-      resume();
-    }
-
-    private void releaseResources() {
-      inputs.forEach(run -> run.localFile.release());
-      services.mergePermits().release();
-    }
   }
 }

@@ -5,8 +5,8 @@ import dev.ebb.api.codec.Encoder;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.state.cache.TaskCache;
 import dev.ebb.state.format.EntryCursor;
+import dev.ebb.state.format.IndexPage;
 import dev.ebb.state.format.KeyOrder;
-import dev.ebb.state.format.RunIndex;
 import java.util.List;
 
 /**
@@ -41,23 +41,25 @@ final class ReadAhead {
     this.runSet = runSet;
   }
 
-  /** Chooses what to read for {@code key}, which may be in {@code block}. */
-  Window chooseWindow(Encoder key, long hash, Run run, int block) {
+  /** Chooses what to read for {@code key}, which may be in the one block of {@code extent}. */
+  Window chooseWindow(Encoder key, long hash, Extent extent) {
+    Run run = extent.run();
+    int block = extent.firstBlock();
     int successorCount = run.index.isLegacy() ? 0 : chooseSuccessorCount(key);
     if (successorCount == 0) {
-      return new Window(new Extent(run, block, block + 1), hash, hash);
+      return new Window(extent, hash, hash);
     }
     long endHash = hash + (long) STRIDE * successorCount;
-    int maxEndBlock = run.index.findEndBlock(block, MAX_BYTES);
+    int maxEndBlock = extent.page().findEndBlock(block, MAX_BYTES);
     if (block < run.localBlockCount) {
       maxEndBlock = Math.min(maxEndBlock, run.localBlockCount);
     }
     int endBlock = block + 1;
-    while (endBlock < maxEndBlock && run.index.getLastHash(endBlock - 1) < endHash) {
+    while (endBlock < maxEndBlock && extent.page().getLastHash(endBlock - 1) < endHash) {
       endBlock++;
     }
     // The last block may hold a further entry at no cost.
-    return new Window(new Extent(run, block, endBlock), hash, endHash + STRIDE);
+    return new Window(new Extent(run, extent.page(), block, endBlock), hash, endHash + STRIDE);
   }
 
   /** Caches the entries of {@code window} that are current. Its run must not be released. */
@@ -123,15 +125,20 @@ final class ReadAhead {
   /** A false positive would cost a request later, so the page cache is asked too. */
   private boolean maySupersede(List<Run> runs, Bytes key, long hash) {
     for (Run run : runs) {
-      int block = run.index.findBlock(key, hash);
-      if (block != RunIndex.NO_BLOCK && mayContain(new Extent(run, block, block + 1), key)) {
+      if (run.resident.probe(key, hash) && mayContain(run, key, hash)) {
         return true;
       }
     }
     return false;
   }
 
-  private boolean mayContain(Extent block, Bytes key) {
+  private boolean mayContain(Run run, Bytes key, long hash) {
+    long sortHash = run.index.getSortHash(key, hash);
+    IndexPage page = run.resident.getPage(run.index.findPage(sortHash));
+    if (page == null) {
+      return true;
+    }
+    var block = new Extent(run, page, page.findBlock(sortHash));
     Bytes content = block.isLocal() ? block.tryRead(loop) : null;
     if (content == null) {
       return true;

@@ -98,8 +98,7 @@ final class ReadBatcher {
   private Runnable readExtent(DiskRead read) {
     Extent extent = read.extent;
     try {
-      Bytes content =
-          extent.run().readBlocks(extent.firstBlock(), extent.endBlock(), Bytes.EMPTY.array());
+      Bytes content = extent.run().read(extent.getRange(), Bytes.EMPTY.array());
       return () -> read.onRead.accept(content);
     } catch (Run.DamagedRunException damage) {
       return () -> {

@@ -3,23 +3,31 @@ package dev.ebb.state.engine;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.ObjectRange;
+import dev.ebb.cluster.io.ObjectStore;
 import dev.ebb.state.RunFile;
 import dev.ebb.state.format.RunIndex;
+import dev.ebb.state.format.RunRange;
 import dev.ebb.state.storage.LocalFile;
+import dev.ebb.state.storage.LocalFiles;
 import dev.ebb.state.storage.PeerClient;
 import dev.ebb.state.storage.RemoteReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** An open run. Only {@link #readBlocks} and the immutable fields may be used off the loop. */
-final class Run {
+/**
+ * An open run. Only its blocking reads, and its final and volatile fields, may be used off the
+ * loop.
+ */
+final class Run implements RunRange.Reader {
   private static final Logger LOG = LoggerFactory.getLogger(Run.class);
 
   final RunIndex index;
+  final ResidentIndex resident;
   final LocalFile localFile;
   final DownloadDemand demand = new DownloadDemand();
 
@@ -27,12 +35,9 @@ final class Run {
   volatile RunFile file;
 
   /** The length of the local file's prefix, in blocks, that is not known to be damaged. */
-  int localBlockCount;
+  volatile int localBlockCount;
 
-  boolean isUploaded;
-
-  /** The number of lookups that have queried this run's filter. */
-  long probeCount;
+  volatile boolean isUploaded;
 
   /**
    * Whether the run is uploaded ahead of the first checkpoint that lists it. No merge may replace
@@ -48,10 +53,11 @@ final class Run {
   /** Whether a merge replaced this run, or its store was closed. */
   boolean isReleased;
 
-  Run(RunFile file, RunIndex index, LocalFile localFile) {
+  Run(RunFile file, ResidentIndex resident) {
     this.file = file;
-    this.index = index;
-    this.localFile = localFile;
+    this.resident = resident;
+    index = resident.index;
+    localFile = resident.localFile;
   }
 
   static List<RunFile> listFiles(List<Run> runs) {
@@ -64,7 +70,7 @@ final class Run {
 
   static boolean mayContain(List<Run> runs, long hash) {
     for (Run run : runs) {
-      if (run.index.mayContain(hash)) {
+      if (run.resident.mayContain(hash)) {
         return true;
       }
     }
@@ -74,7 +80,7 @@ final class Run {
   /** Returns a run that retains the same local file, and that no pending work refers to. */
   Run copy(RunFile newFile) {
     localFile.retain();
-    var copy = new Run(newFile, index, localFile);
+    var copy = new Run(newFile, resident);
     copy.localBlockCount = localBlockCount;
     return copy;
   }
@@ -87,58 +93,80 @@ final class Run {
     return needsRelocation && isLocal();
   }
 
-  /** Returns whether the local file is only a cache, and no merge, download or peer uses it. */
+  /** Returns whether the local file is only a cache, and no upload, download or peer uses it. */
   boolean isEvictable() {
     return isUploaded && localFile.exists() && !localFile.isShared();
   }
 
-  /** Reads and verifies a half-open range of local blocks, into {@code buffer} if they fit. */
-  Bytes readBlocks(int firstBlock, int endBlock, byte[] buffer) throws DamagedRunException {
-    int position = index.getPosition(firstBlock);
-    int length = index.getPosition(endBlock) - position;
+  /** Deletes the local copy of this uploaded run. */
+  void evict(LocalFiles files) {
+    localBlockCount = 0;
+    demand.clearDemand();
+    files.evict(localFile);
+  }
+
+  RunRange getIndexRange() {
+    return new RunRange(
+        index.getDataBytes(), file.indexBytes(), index.getBlockCount() - 1, file::matchesIndex);
+  }
+
+  /** Reads the local copy. It blocks. */
+  @Override
+  public Bytes read(RunRange range, byte[] buffer) throws DamagedRunException {
     try {
-      return verifyBlocks(
-          firstBlock, endBlock, localFile.read(position, fitBuffer(buffer, length), length));
+      return range.verifyContent(
+          localFile.read(range.position(), range.fitBuffer(buffer), range.length()), file.name());
     } catch (IOException e) {
-      throw new DamagedRunException(this, firstBlock, e);
+      throw new DamagedRunException(this, range.firstBlock(), e);
     }
   }
 
-  /** Like {@link #readBlocks}, but returns null unless they are in the page cache. */
-  @Nullable Bytes tryReadBlocks(int firstBlock, int endBlock) throws DamagedRunException {
-    int position = index.getPosition(firstBlock);
-    int length = index.getPosition(endBlock) - position;
+  /** Like {@link #read}, but uses {@code objects} if the local copy is absent or damaged. */
+  Bytes readAnyCopy(RunRange range, byte[] buffer, ObjectStore objects) throws IOException {
+    if (isLocal()) {
+      try {
+        return read(range, buffer);
+      } catch (DamagedRunException damage) {
+        if (!isUploaded) {
+          throw damage;
+        }
+      }
+    }
+    return file.readRange(objects, range, buffer);
+  }
+
+  /** Like {@link #read}, but returns null unless the range is in the page cache. */
+  @Nullable Bytes tryRead(RunRange range) throws DamagedRunException {
     try {
-      Bytes content = localFile.tryRead(position, new byte[length], length);
-      return content == null ? null : verifyBlocks(firstBlock, endBlock, content);
+      Bytes content = localFile.tryRead(range.position(), new byte[range.length()], range.length());
+      return content == null ? null : range.verifyContent(content, file.name());
     } catch (IOException e) {
-      throw new DamagedRunException(this, firstBlock, e);
+      throw new DamagedRunException(this, range.firstBlock(), e);
     }
   }
 
-  /** Returns a request for a half-open range of blocks, which ends once they are local. */
+  /**
+   * Like {@link #tryRead(RunRange)}, but starts the recovery of a damaged copy and returns null.
+   */
+  @Nullable Bytes tryRead(RunRange range, EventLoop loop) {
+    try {
+      return tryRead(range);
+    } catch (DamagedRunException damage) {
+      damage.recover(loop);
+      return null;
+    }
+  }
+
+  /** Returns a request that ends once the run is released, or {@code isNeeded} is false. */
   RemoteReader.Request createRequest(
-      int firstBlock, int endBlock, boolean isUrgent, @Nullable PeerClient peer) {
-    int position = index.getPosition(firstBlock);
-    int length = index.getPosition(endBlock) - position;
+      RunRange range, boolean isUrgent, @Nullable PeerClient peer, BooleanSupplier isNeeded) {
     return new RemoteReader.Request(
-        new ObjectRange(file.name(), position, length),
-        () -> file.locateRange(position, length),
+        new ObjectRange(file.name(), range.position(), range.length()),
+        () -> file.locateRange(range.position(), range.length()),
         isUrgent,
         peer,
-        blocks -> index.verifyBlocks(firstBlock, endBlock, blocks),
-        () -> !isReleased && localBlockCount < endBlock);
-  }
-
-  private Bytes verifyBlocks(int firstBlock, int endBlock, Bytes blocks) throws IOException {
-    if (!index.verifyBlocks(firstBlock, endBlock, blocks)) {
-      throw new IOException("checksum mismatch");
-    }
-    return blocks;
-  }
-
-  private static byte[] fitBuffer(byte[] buffer, int length) {
-    return length <= buffer.length ? buffer : new byte[length];
+        range.isIntact(),
+        () -> !isReleased && isNeeded.getAsBoolean());
   }
 
   /** The local copy of a run is unreadable from some block on. */

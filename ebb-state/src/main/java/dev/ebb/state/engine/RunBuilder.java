@@ -11,10 +11,13 @@ import dev.ebb.state.format.EntrySource;
 import dev.ebb.state.format.RunIndex;
 import dev.ebb.state.format.RunWriter;
 import dev.ebb.state.storage.LocalFile;
+import dev.ebb.state.storage.LocalFiles;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +34,9 @@ final class RunBuilder {
 
   /** Smaller runs are often replaced before the kernel has written them. */
   private static final int MIN_SYNCED_RUN_BYTES = 8 << 20;
+
+  private static final Duration SPACE_RETRY_DELAY = Duration.ofMillis(250);
+  private static final int MAX_SPACE_RETRY_COUNT = 120;
 
   enum Kind {
     FLUSH(Priority.CHECKPOINT, DiskReserves.FLUSH_BYTES),
@@ -57,6 +63,12 @@ final class RunBuilder {
   private final List<Run> runs = new ArrayList<>();
   private final Encoder keysWithLastHash = new Encoder();
   private final EntryCursor keyCursor = new EntryCursor();
+
+  /** The stored indexes of the last runs, until the loop has cached them. */
+  private final Map<Run, Bytes> newIndexes = new LinkedHashMap<>();
+
+  private int maxOutputBytes;
+  private int spaceRetryCount;
   private long remainingBytes;
   private long lastHash;
   private @Nullable Output output;
@@ -95,6 +107,11 @@ final class RunBuilder {
     /** Returns the time within which the rest of the job must end. */
     Duration getTimeout();
 
+    /** May use the runs that are complete so far, and then runs {@code onReady}. */
+    default void prepareStep(List<Run> runs, Runnable onReady) {
+      onReady.run();
+    }
+
     /** Receives the runs, which have disjoint keys. There are none if no entry was needed. */
     void onSuccess(List<Run> runs);
 
@@ -102,31 +119,59 @@ final class RunBuilder {
     void onAbort(@Nullable IOException failure);
   }
 
+  /** Bounds the heap for writing or opening a run: 2.8 million entries fill a filter of 4 MiB. */
+  static int getMaxEntryCount(int maxRunBytes) {
+    return maxRunBytes / 96;
+  }
+
   void start(Listener listener) {
     continueJob(listener, false);
   }
 
   private void continueJob(Listener listener, boolean isFinished) {
+    newIndexes.forEach((run, encoded) -> services.indexCache().addIndex(run.resident, encoded));
+    newIndexes.clear();
     if (listener.isCancelled()) {
       abort(listener, null);
     } else if (isFinished) {
       listener.onSuccess(runs);
     } else {
-      job.setDeadline(listener.getTimeout(), remainingBytes * NANOS_PER_BYTE);
-      long stepBytes = Math.min(remainingBytes, STEP_BYTES);
-      remainingBytes -= stepBytes;
-      job.submitStep(stepBytes * NANOS_PER_BYTE, () -> startStep(listener));
+      listener.prepareStep(runs, () -> submitStep(listener));
     }
   }
 
+  private void submitStep(Listener listener) {
+    job.setDeadline(listener.getTimeout(), remainingBytes * NANOS_PER_BYTE);
+    long stepBytes = Math.min(remainingBytes, STEP_BYTES);
+    remainingBytes -= stepBytes;
+    job.submitStep(stepBytes * NANOS_PER_BYTE, () -> startStep(listener));
+  }
+
   private void startStep(Listener listener) {
+    // A low disk must hold one output run until it is uploaded.
+    maxOutputBytes = services.maxRunBytes() / (kind == Kind.MERGE && services.isDiskLow() ? 8 : 1);
     services
         .background()
         .runAtPriority(
             listener.isUrgent(),
             this::runStep,
-            isFinished -> continueJob(listener, isFinished),
-            failure -> abort(listener, failure));
+            isFinished -> {
+              spaceRetryCount = 0;
+              continueJob(listener, isFinished);
+            },
+            failure -> onStepFailed(listener, failure));
+  }
+
+  /** A merge that has written some runs keeps them, while the disk is being reclaimed. */
+  private void onStepFailed(Listener listener, IOException failure) {
+    if (failure instanceof LocalFiles.LowSpaceException
+        && kind == Kind.MERGE
+        && !runs.isEmpty()
+        && ++spaceRetryCount <= MAX_SPACE_RETRY_COUNT) {
+      services.background().schedule(SPACE_RETRY_DELAY, () -> continueJob(listener, false));
+    } else {
+      abort(listener, failure);
+    }
   }
 
   private void abort(Listener listener, @Nullable IOException failure) {
@@ -175,7 +220,8 @@ final class RunBuilder {
 
   private void writeEntry(long hash, EntryCursor entry, long deadline) throws IOException {
     if (output != null
-        && output.writer().getSizeBytes() + entry.getEntryBytes() > services.maxRunBytes()) {
+        && (output.writer().getSizeBytes() + entry.getEntryBytes() > maxOutputBytes
+            || output.writer().getEntryCount() == getMaxEntryCount(services.maxRunBytes()))) {
       finishRun();
     }
     if (output == null) {
@@ -221,13 +267,13 @@ final class RunBuilder {
     if (output == null) {
       return;
     }
-    RunIndex index = output.writer().finish();
-    Bytes encoded = index.encode();
-    output.file().open().write(encoded.toByteBuffer(), index.getDataBytes());
+    Bytes encoded = output.writer().finish();
+    RunIndex index = services.indexCache().decodeIndex(encoded);
     long sizeBytes = (long) index.getDataBytes() + encoded.length();
     var file =
         new RunFile(output.name(), sizeBytes, encoded.length(), RunIndex.computeChecksum(encoded));
-    var run = new Run(file, index, output.file());
+    var run = new Run(file, new ResidentIndex(index, output.file()));
+    newIndexes.put(run, encoded);
     run.localBlockCount = index.getBlockCount();
     runs.add(run);
     output = null;

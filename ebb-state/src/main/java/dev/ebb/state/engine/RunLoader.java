@@ -4,7 +4,6 @@ import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.DecodingException;
 import dev.ebb.cluster.io.ObjectRange;
 import dev.ebb.state.RunFile;
-import dev.ebb.state.format.RunIndex;
 import dev.ebb.state.storage.AsyncSemaphore;
 import dev.ebb.state.storage.LocalFile;
 import dev.ebb.state.storage.PeerClient;
@@ -20,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Loads the indexes of uploaded runs, each from the local disk if it is intact there. */
 final class RunLoader {
+  /** Few larger indexes are read at a time, since each is on the heap until it is summarized. */
+  private static final int MAX_SMALL_INDEX_BYTES = 1 << 20;
+
   private final StateServices services;
   private final @Nullable PeerClient peer;
   private final AsyncSemaphore diskPermits;
@@ -62,8 +64,25 @@ final class RunLoader {
             },
             _ -> {
               diskPermits.release();
-              readRemoteIndex(position, file, onDone);
+              if (file.indexBytes() <= MAX_SMALL_INDEX_BYTES) {
+                readRemoteIndex(position, file, onDone);
+              } else {
+                readLargeRemoteIndex(position, file, onDone);
+              }
             });
+  }
+
+  private void readLargeRemoteIndex(int position, RunFile file, Runnable onDone) {
+    AsyncSemaphore permits = services.largeIndexReadPermits();
+    permits.acquire(
+        () ->
+            readRemoteIndex(
+                position,
+                file,
+                () -> {
+                  permits.release();
+                  onDone.run();
+                }));
   }
 
   private void readRemoteIndex(int position, RunFile file, Runnable onDone) {
@@ -87,7 +106,10 @@ final class RunLoader {
 
   private void addRun(int position, RunFile file, Bytes index, boolean isLocal) {
     try {
-      var run = new Run(file, RunIndex.decode(index), localFiles.get(position));
+      var resident =
+          new ResidentIndex(services.indexCache().decodeIndex(index), localFiles.get(position));
+      services.indexCache().addIndex(resident, index);
+      var run = new Run(file, resident);
       run.isUploaded = true;
       run.localBlockCount = isLocal ? run.index.getBlockCount() : 0;
       loadedRuns.put(position, run);

@@ -3,51 +3,52 @@ package dev.ebb.state.engine;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.state.format.EntryCursor;
 import dev.ebb.state.format.EntrySource;
+import dev.ebb.state.format.IndexPage;
 import dev.ebb.state.format.RunIndex;
+import dev.ebb.state.format.RunRange;
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 
-/** Reads all entries of a run, off the loop. */
+/**
+ * Reads all entries of a run. After an exception from a source, {@link #advance} may be retried.
+ */
 final class RunScanner implements EntrySource {
-  private static final int BUFFER_BYTES = 128 << 10;
+  static final int BUFFER_BYTES = 128 << 10;
 
-  /** Reads and verifies a half-open range of blocks, into {@code buffer} if they fit. */
   @FunctionalInterface
-  interface BlockSource {
-    Bytes readBlocks(int firstBlock, int endBlock, byte[] buffer) throws IOException;
+  interface PageSource {
+    IndexPage readPage(int page) throws IOException;
   }
 
   private final RunIndex index;
-  private final BlockSource source;
+  private final PageSource pages;
+  private final RunRange.Reader reader;
   private final byte[] buffer;
   private final EntryCursor cursor = new EntryCursor();
+  private @Nullable IndexPage page;
   private Bytes blocks = Bytes.EMPTY;
   private int blockOffset;
   private int nextBlock;
   private long hash;
 
-  RunScanner(Run run) {
-    this(run.index, run::readBlocks);
-  }
-
-  RunScanner(RunIndex index, BlockSource source) {
+  RunScanner(RunIndex index, PageSource pages, RunRange.Reader reader, int bufferBytes) {
     this.index = index;
-    this.source = source;
-    buffer = new byte[Math.min(BUFFER_BYTES, index.getDataBytes())];
+    this.pages = pages;
+    this.reader = reader;
+    buffer = new byte[Math.min(bufferBytes, index.getDataBytes())];
   }
 
   /** Verifies the checksums of the blocks and the index in the local file of {@code run}. */
-  static void verifyFile(Run run) throws Run.DamagedRunException {
+  static void verifyFile(Run run) throws IOException {
+    Bytes encoded = run.read(run.getIndexRange());
     byte[] buffer = new byte[Math.min(BUFFER_BYTES, run.index.getDataBytes())];
-    int block = 0;
-    while (block < run.index.getBlockCount()) {
-      int endBlock = run.index.findEndBlock(block, BUFFER_BYTES);
-      run.readBlocks(block, endBlock, buffer);
-      block = endBlock;
-    }
-    try {
-      run.file.readIndex(run.localFile);
-    } catch (IOException e) {
-      throw new Run.DamagedRunException(run, block, e);
+    for (int pageNumber = 0; pageNumber < run.index.getPageCount(); pageNumber++) {
+      IndexPage page = run.index.extractPage(pageNumber, encoded);
+      for (int block = page.getFirstBlock(); block < page.getEndBlock(); ) {
+        int endBlock = page.findEndBlock(block, BUFFER_BYTES);
+        run.read(page.getRange(block, endBlock), buffer);
+        block = endBlock;
+      }
     }
   }
 
@@ -79,11 +80,15 @@ final class RunScanner implements EntrySource {
   }
 
   private void advanceBlock() throws IOException {
+    if (page == null || nextBlock == page.getEndBlock()) {
+      page = pages.readPage(index.getPageOfBlock(nextBlock));
+    }
     if (blockOffset == blocks.length()) {
-      blocks = source.readBlocks(nextBlock, index.findEndBlock(nextBlock, BUFFER_BYTES), buffer);
+      int endBlock = page.findEndBlock(nextBlock, buffer.length);
+      blocks = reader.read(page.getRange(nextBlock, endBlock), buffer);
       blockOffset = 0;
     }
-    int blockBytes = index.getBlockBytes(nextBlock++);
+    int blockBytes = page.getBlockBytes(nextBlock++);
     cursor.reset(blocks.array(), blockOffset, blockBytes - RunIndex.CHECKSUM_BYTES);
     blockOffset += blockBytes;
   }

@@ -6,8 +6,10 @@ import dev.ebb.state.PrefixScan;
 import dev.ebb.state.StateUnavailableException;
 import dev.ebb.state.cache.TaskCache;
 import dev.ebb.state.format.EntryCursor;
+import dev.ebb.state.format.IndexPage;
 import dev.ebb.state.format.KeyOrder;
 import dev.ebb.state.format.KeyOrder.HashedKey;
+import dev.ebb.state.format.RunIndex;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -92,24 +94,12 @@ final class RunSetScan implements PrefixScan {
   }
 
   private void readExtent(Run run) {
-    int endBlock = run.index.getBlockCount();
-    if (!run.index.isLegacy()) {
-      long firstHash =
-          previousPageEnd == null ? KeyOrder.getMinHash(prefix) : previousPageEnd.hash();
-      long lastHash = isPageFull ? page.lastKey().hash() : KeyOrder.getMaxHash(prefix);
-      nextBlock = Math.max(nextBlock, run.index.countBlocksBefore(firstHash));
-      endBlock = Math.min(endBlock, run.index.countBlocksBefore(lastHash) + 1);
-    }
-    if (nextBlock >= endBlock) {
+    Extent extent = findNextExtent(run);
+    if (extent == null) {
       unreadRuns.removeFirst();
       nextBlock = 0;
       return;
     }
-    var extent =
-        new Extent(
-            run,
-            nextBlock,
-            Math.min(endBlock, run.index.findEndBlock(nextBlock, MAX_EXTENT_BYTES)));
     Bytes content = extent.isLocal() ? extent.tryRead(loop) : null;
     if (content == null) {
       fetcher.releaseExcessBlocks();
@@ -117,6 +107,32 @@ final class RunSetScan implements PrefixScan {
       throw StateUnavailableException.READS_PENDING;
     }
     addExtent(extent, content);
+  }
+
+  /** Returns null if the rest of {@code run} has no key of this page. */
+  private @Nullable Extent findNextExtent(Run run) {
+    RunIndex index = run.index;
+    long firstHash = Long.MIN_VALUE;
+    long lastHash = Long.MAX_VALUE;
+    if (!index.isLegacy()) {
+      firstHash = previousPageEnd == null ? KeyOrder.getMinHash(prefix) : previousPageEnd.hash();
+      lastHash = isPageFull ? page.lastKey().hash() : KeyOrder.getMaxHash(prefix);
+    }
+    int pageNumber = Math.max(index.findPage(firstHash), index.getPageOfBlock(nextBlock));
+    if (nextBlock == index.getBlockCount()
+        || pageNumber == index.getPageCount()
+        || pageNumber > index.findPage(lastHash)) {
+      return null;
+    }
+    IndexPage blocks = fetcher.tryGetPage(run, pageNumber);
+    if (blocks == null) {
+      fetcher.fetchPage(run, pageNumber);
+      throw StateUnavailableException.READS_PENDING;
+    }
+    nextBlock = Math.max(nextBlock, blocks.findBlock(firstHash));
+    int endBlock =
+        Math.min(blocks.findBlock(lastHash) + 1, blocks.findEndBlock(nextBlock, MAX_EXTENT_BYTES));
+    return nextBlock < endBlock ? new Extent(run, blocks, nextBlock, endBlock) : null;
   }
 
   private void addExtent(Extent extent, Bytes content) {

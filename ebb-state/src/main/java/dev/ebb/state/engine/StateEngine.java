@@ -48,6 +48,7 @@ public final class StateEngine implements AutoCloseable {
   private static final int MAX_MERGE_COUNT = 2;
   private static final int MAX_UPLOAD_COUNT = 8;
   private static final int MAX_INDEX_READ_COUNT = 4;
+  private static final int MAX_LARGE_INDEX_READ_COUNT = 8;
   private static final int MAX_WORKING_SET_READ_COUNT = 6;
 
   private final StateServices services;
@@ -67,7 +68,15 @@ public final class StateEngine implements AutoCloseable {
       Disk disk,
       ObjectStore objectStore,
       long cacheBytes) {
-    this(loop, scheduler, network, disk, objectStore, cacheBytes, MAX_RUN_BYTES);
+    this(
+        loop,
+        scheduler,
+        network,
+        disk,
+        objectStore,
+        cacheBytes,
+        MAX_RUN_BYTES,
+        IndexLimits.createDefault(cacheBytes));
   }
 
   StateEngine(
@@ -77,7 +86,8 @@ public final class StateEngine implements AutoCloseable {
       Disk disk,
       ObjectStore objectStore,
       long cacheBytes,
-      int maxRunBytes) {
+      int maxRunBytes,
+      IndexLimits indexLimits) {
     if (cacheBytes <= 0) {
       throw new IllegalArgumentException("cacheBytes must be positive, but is " + cacheBytes);
     }
@@ -85,6 +95,7 @@ public final class StateEngine implements AutoCloseable {
     var files = new LocalFiles(disk, background);
     cache = new SharedCache(cacheBytes, loop.getRandom().nextLong());
     cache.setNanoTime(loop.getNanoTime());
+    var remoteReader = new RemoteReader(loop, network, objectStore, background);
     services =
         new StateServices(
             loop,
@@ -93,12 +104,14 @@ public final class StateEngine implements AutoCloseable {
             new UploadLimiter(loop, cacheBytes),
             objectStore,
             files,
-            new RemoteReader(loop, network, objectStore, background),
+            remoteReader,
             new ReadBatcher(loop, background),
+            new IndexCache(loop, background, remoteReader, cache, indexLimits),
             new AsyncSemaphore(MAX_FLUSH_COUNT),
             new AsyncSemaphore(MAX_MERGE_COUNT),
             new AsyncSemaphore(MAX_UPLOAD_COUNT),
             new AsyncSemaphore(MAX_INDEX_READ_COUNT),
+            new AsyncSemaphore(MAX_LARGE_INDEX_READ_COUNT),
             new AsyncSemaphore(MAX_WORKING_SET_READ_COUNT),
             new AtomicLong(),
             new AtomicLong(),
@@ -200,7 +213,12 @@ public final class StateEngine implements AutoCloseable {
     services.background().close();
     services.remoteReader().close();
     memory.listStores().forEach(CachedTaskStore::close);
+    services.indexCache().close();
     services.files().close();
+  }
+
+  IndexCache getIndexCache() {
+    return services.indexCache();
   }
 
   private <T> CompletableFuture<T> openStore(
@@ -231,6 +249,9 @@ public final class StateEngine implements AutoCloseable {
   private void onTick() {
     cache.setNanoTime(services.loop().getNanoTime());
     memory.listStores().forEach(CachedTaskStore::tick);
+    services
+        .indexCache()
+        .tick(() -> memory.listStores().stream().flatMap(store -> store.getRuns().stream()));
     restoreBudget(MAX_SWEEPS_PER_TICK);
     services.uploadLimiter().tick();
     downloader.startDownloads();

@@ -24,10 +24,12 @@ record StateServices(
     LocalFiles files,
     RemoteReader remoteReader,
     ReadBatcher readBatcher,
+    IndexCache indexCache,
     AsyncSemaphore flushPermits,
     AsyncSemaphore mergePermits,
     AsyncSemaphore uploadPermits,
     AsyncSemaphore indexReadPermits,
+    AsyncSemaphore largeIndexReadPermits,
     AsyncSemaphore workingSetReadPermits,
     AtomicLong unbundledWorkingSetBytes,
     AtomicLong workingSetHeapBytes,
@@ -37,6 +39,13 @@ record StateServices(
   /** Returns the size from which a run is an object by itself: 8 MiB, except in tests. */
   int getLargeRunBytes() {
     return getLargeRunBytes(maxRunBytes);
+  }
+
+  /**
+   * Returns whether the disk has no room for downloads, and so may hold only a part of the state.
+   */
+  boolean isDiskLow() {
+    return files.getLastUsableBytes() < DiskReserves.DOWNLOAD_BYTES;
   }
 
   static int getLargeRunBytes(int maxRunBytes) {

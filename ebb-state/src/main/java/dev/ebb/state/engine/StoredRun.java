@@ -4,11 +4,13 @@ import dev.ebb.api.codec.Bytes;
 import dev.ebb.cluster.io.DiskFile;
 import dev.ebb.cluster.io.ObjectStore;
 import dev.ebb.state.RunFile;
+import dev.ebb.state.format.BloomFilter;
 import dev.ebb.state.format.EntryCursor;
 import dev.ebb.state.format.EntrySource;
+import dev.ebb.state.format.IndexPage;
 import dev.ebb.state.format.RunIndex;
+import dev.ebb.state.format.RunRange;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** A run that is read straight from an object store. Calls block, and verify what they read. */
@@ -18,19 +20,24 @@ public final class StoredRun {
   private final ObjectStore store;
   private final RunFile file;
   private final RunIndex index;
+  private final Bytes encodedIndex;
+
+  /** The index of all blocks. */
+  private final IndexPage page;
 
   public StoredRun(ObjectStore store, RunFile file) throws IOException {
     this.store = store;
     this.file = file;
-    byte[] encoded = new byte[file.indexBytes()];
+    encodedIndex = Bytes.wrap(new byte[file.indexBytes()]);
     store.read(
         file.objectName(),
-        ByteBuffer.wrap(encoded),
+        encodedIndex.toByteBuffer(),
         file.objectPosition() + file.getIndexPosition());
-    if (!file.matchesIndex(Bytes.wrap(encoded))) {
+    if (!file.matchesIndex(encodedIndex)) {
       throw new IOException("checksum mismatch in the index of " + file.name());
     }
-    index = RunIndex.decode(Bytes.wrap(encoded));
+    index = new RunIndex(encodedIndex, Integer.MAX_VALUE);
+    page = index.extractPage(0, encodedIndex);
   }
 
   /** Writes the whole run to the empty file {@code target}. */
@@ -38,11 +45,12 @@ public final class StoredRun {
     byte[] buffer = new byte[Math.min(COPY_BYTES, index.getDataBytes())];
     int block = 0;
     while (block < index.getBlockCount()) {
-      int endBlock = index.findEndBlock(block, COPY_BYTES);
-      target.write(readBlocks(block, endBlock, buffer).toByteBuffer(), index.getPosition(block));
+      int endBlock = page.findEndBlock(block, COPY_BYTES);
+      RunRange range = page.getRange(block, endBlock);
+      target.write(readRange(range, buffer).toByteBuffer(), range.position());
       block = endBlock;
     }
-    target.write(index.encode().toByteBuffer(), index.getDataBytes());
+    target.write(encodedIndex.toByteBuffer(), index.getDataBytes());
   }
 
   /** See {@link RunIndex#isLegacy}. */
@@ -51,29 +59,24 @@ public final class StoredRun {
   }
 
   public EntrySource scanEntries() {
-    return new RunScanner(index, this::readBlocks);
+    return new RunScanner(index, _ -> page, this::readRange, RunScanner.BUFFER_BYTES);
   }
 
   /** Returns a cursor at the entry of {@code key}, or null if the run has none. */
   public @Nullable EntryCursor findEntry(Bytes key, long hash) throws IOException {
-    int block = index.findBlock(key, hash);
-    if (block == RunIndex.NO_BLOCK) {
+    long sortHash = index.getSortHash(key, hash);
+    if (!index.isInRange(sortHash)
+        || !BloomFilter.mayContain(
+            index.extractFilter(encodedIndex), index.getFilterHash(sortHash))) {
       return null;
     }
-    Bytes content = readBlocks(block, block + 1, Bytes.EMPTY.array());
+    int block = page.findBlock(sortHash);
     var cursor = new EntryCursor();
-    cursor.resetToBlock(content);
+    cursor.resetToBlock(readRange(page.getRange(block, block + 1), Bytes.EMPTY.array()));
     return cursor.seekKey(key.array(), key.offset(), key.length()) ? cursor : null;
   }
 
-  private Bytes readBlocks(int firstBlock, int endBlock, byte[] buffer) throws IOException {
-    int position = index.getPosition(firstBlock);
-    int length = index.getPosition(endBlock) - position;
-    var blocks = new Bytes(length <= buffer.length ? buffer : new byte[length], 0, length);
-    store.read(file.objectName(), blocks.toByteBuffer(), file.objectPosition() + position);
-    if (!index.verifyBlocks(firstBlock, endBlock, blocks)) {
-      throw new IOException("checksum mismatch in " + file.name() + " after position " + position);
-    }
-    return blocks;
+  private Bytes readRange(RunRange range, byte[] buffer) throws IOException {
+    return file.readRange(store, range, buffer);
   }
 }

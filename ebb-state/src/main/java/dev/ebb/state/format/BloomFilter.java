@@ -1,11 +1,13 @@
 package dev.ebb.state.format;
 
+import dev.ebb.api.codec.Bytes;
+
 /** A Bloom filter that keeps all bits of a key in one word, so a query is one memory access. */
-record BloomFilter(long[] words) {
+public record BloomFilter(long[] words) {
   private static final int MIN_BITS_PER_KEY = 12;
   private static final int PROBE_COUNT = 6;
   private static final int BITS_PER_PROBE = 6;
-  private static final int MAX_WORD_COUNT = 1 << 22;
+  private static final int MAX_WORD_COUNT = 1 << 19;
 
   static BloomFilter create(long maxKeyCount) {
     return new BloomFilter(new long[computeWordCount(maxKeyCount)]);
@@ -15,9 +17,12 @@ record BloomFilter(long[] words) {
     words[(int) hash & (words.length - 1)] |= computeMask(hash);
   }
 
-  boolean mayContain(long hash) {
+  /** Queries a filter in its stored form. */
+  public static boolean mayContain(Bytes words, long hash) {
+    int index = (int) hash & (words.length() / Long.BYTES - 1);
+    long word = KeyHash.readWord(words.array(), words.offset() + index * Long.BYTES, Long.BYTES);
     long mask = computeMask(hash);
-    return (words[(int) hash & (words.length - 1)] & mask) == mask;
+    return (word & mask) == mask;
   }
 
   /** Returns a filter with the same keys, sized for {@code keyCount}. */
@@ -35,7 +40,8 @@ record BloomFilter(long[] words) {
     return Integer.highestOneBit(2 * minimum - 1);
   }
 
-  private static long computeMask(long hash) {
+  /** Returns the bits that {@code hash} sets in the word that its low bits select. */
+  public static long computeMask(long hash) {
     long bits = KeyHash.mix(hash);
     long mask = 0;
     for (int probe = 0; probe < PROBE_COUNT; probe++) {

@@ -48,10 +48,17 @@ public final class EntryCursor {
       return false;
     }
     start = end;
-    decoder.reset(array, start, limit - start);
-    keyLength = decoder.readLength();
-    long declaredLength = decoder.readVarLong() - 1;
-    keyOffset = limit - decoder.getRemaining();
+    long declaredLength;
+    if (limit - start >= 2 && (array[start] | array[start + 1]) >= 0) { // Two lengths of one byte
+      keyLength = array[start];
+      declaredLength = array[start + 1] - 1;
+      keyOffset = start + 2;
+    } else {
+      decoder.reset(array, start, limit - start);
+      keyLength = decoder.readLength();
+      declaredLength = decoder.readVarLong() - 1;
+      keyOffset = limit - decoder.getRemaining();
+    }
     if (declaredLength < TOMBSTONE || Math.max(declaredLength, 0) > limit - getValueOffset()) {
       throw new DecodingException(
           "an entry's value length " + declaredLength + " exceeds its input");
@@ -63,8 +70,11 @@ public final class EntryCursor {
 
   /** Advances to the entry of the given key, and returns whether there is one. */
   public boolean seekKey(byte[] key, int offset, int length) {
+    long firstWord = KeyHash.readWord(key, offset, length);
     while (advance()) {
-      if (Arrays.equals(array, keyOffset, getValueOffset(), key, offset, offset + length)) {
+      if (keyLength == length
+          && KeyHash.readWord(array, keyOffset, length) == firstWord
+          && Arrays.equals(array, keyOffset, getValueOffset(), key, offset, offset + length)) {
         return true;
       }
     }

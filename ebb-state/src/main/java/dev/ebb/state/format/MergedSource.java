@@ -2,17 +2,21 @@ package dev.ebb.state.format;
 
 import java.io.IOException;
 import java.util.List;
-import java.util.PriorityQueue;
 
 /** The entries of several sources, in one order. */
 public final class MergedSource implements EntrySource {
   private final List<? extends EntrySource> sources;
-  private final PriorityQueue<Input> inputs = new PriorityQueue<>();
+
+  /** A binary min-heap, whose root is advanced in place. */
+  private final Input[] heap;
+
+  private int heapSize;
   private boolean isStarted;
 
   /** Merges {@code sources}, which are listed oldest first. */
   public MergedSource(List<? extends EntrySource> sources) {
     this.sources = sources;
+    heap = new Input[sources.size()];
   }
 
   @Override
@@ -22,38 +26,72 @@ public final class MergedSource implements EntrySource {
 
   @Override
   public boolean advance() throws IOException {
-    if (isStarted) {
-      advanceInput(inputs.remove());
-    } else {
+    if (!isStarted) {
       isStarted = true;
-      for (int index = 0; index < sources.size(); index++) {
-        advanceInput(new Input(sources.get(index), index));
-      }
+      buildHeap();
+    } else if (heapSize > 0) {
+      siftDown(0, heap[0].advance() ? heap[0] : heap[--heapSize]);
     }
-    return !inputs.isEmpty();
+    return heapSize > 0;
   }
 
   @Override
   public long getHash() {
-    return inputs.element().source().getHash();
+    return heap[0].hash;
   }
 
   @Override
   public EntryCursor getEntry() {
-    return inputs.element().source().getEntry();
+    return heap[0].source.getEntry();
   }
 
-  private void advanceInput(Input input) throws IOException {
-    if (input.source().advance()) {
-      inputs.add(input);
+  private void buildHeap() throws IOException {
+    for (int index = 0; index < sources.size(); index++) {
+      var input = new Input(sources.get(index), index);
+      if (input.advance()) {
+        heap[heapSize++] = input;
+      }
+    }
+    for (int slot = heapSize / 2 - 1; slot >= 0; slot--) {
+      siftDown(slot, heap[slot]);
     }
   }
 
-  private record Input(EntrySource source, int index) implements Comparable<Input> {
-    @Override
-    public int compareTo(Input other) {
-      int order = Long.compare(source.getHash(), other.source.getHash());
-      return order != 0 ? order : Integer.compare(other.index, index);
+  private void siftDown(int startSlot, Input input) {
+    int slot = startSlot;
+    for (int child = 2 * slot + 1; child < heapSize; child = 2 * slot + 1) {
+      if (child + 1 < heapSize && heap[child + 1].precedes(heap[child])) {
+        child++;
+      }
+      if (input.precedes(heap[child])) {
+        break;
+      }
+      heap[slot] = heap[child];
+      slot = child;
+    }
+    heap[slot] = input;
+  }
+
+  private static final class Input {
+    private final EntrySource source;
+    private final int index;
+    private long hash;
+
+    Input(EntrySource source, int index) {
+      this.source = source;
+      this.index = index;
+    }
+
+    boolean advance() throws IOException {
+      if (!source.advance()) {
+        return false;
+      }
+      hash = source.getHash();
+      return true;
+    }
+
+    boolean precedes(Input other) {
+      return hash < other.hash || (hash == other.hash && index > other.index);
     }
   }
 }

@@ -2,115 +2,82 @@ package dev.ebb.state.format;
 
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.DecodingException;
-import it.unimi.dsi.fastutil.longs.LongList;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
 
-/** The immutable index and filter of a run. A block is entries followed by their CRC32C. */
+/**
+ * The top level of a run's index: what stays in memory while the run is open. It locates and
+ * verifies the run's {@linkplain IndexPage pages} and its {@linkplain BloomFilter filter}.
+ */
 public final class RunIndex {
   public static final int CHECKSUM_BYTES = Integer.BYTES;
-
-  public static final int NO_BLOCK = -1;
 
   /** The number of evenly spaced blocks whose last entries stand for the run's content. */
   public static final int SAMPLE_COUNT = 64;
 
-  static final int VERSION = 2;
-
-  /** Like {@link #VERSION}, with the deadlines of the samples after the filter. */
-  private static final int EXPIRING_VERSION = 3;
+  static final int VERSION = 3;
+  static final int HEADER_BYTES = 5 * Integer.BYTES;
 
   /** Sorted and filtered by a plain hash of the whole key. */
   private static final int LEGACY_VERSION = 1;
 
-  private static final int HEADER_BYTES = 5 * Integer.BYTES;
-
   private final int version;
   private final int entryCount;
-  private final int contentChecksum;
-  private final long[] lastHashes;
-  private final int[] blockEnds;
-  private final BloomFilter filter;
+  private final int blockCount;
+  private final int filterBytes;
+  private final int blocksPerPage;
+  private final int blockEndsOffset;
+  private final int dataBytes;
+  private final int filterChecksum;
+  private final long firstHash;
+  private final long[] sampleHashes = new long[SAMPLE_COUNT];
   private final long[] sampleDeadlines;
+  private final long[] lastHashesByPage;
+  private final PageSummary[] pages;
 
-  RunIndex(
-      int version,
-      int entryCount,
-      int contentChecksum,
-      long[] lastHashes,
-      int[] blockEnds,
-      BloomFilter filter,
-      long[] sampleDeadlines) {
-    this.version = version;
-    this.entryCount = entryCount;
-    this.contentChecksum = contentChecksum;
-    this.lastHashes = lastHashes;
-    this.blockEnds = blockEnds;
-    this.filter = filter;
-    this.sampleDeadlines = sampleDeadlines;
-  }
+  private record PageSummary(int startPosition, int hashesChecksum, int endsChecksum) {}
 
-  /** Reads what {@link #encode} wrote. */
-  public static RunIndex decode(Bytes bytes) {
-    if (bytes.length() < HEADER_BYTES) {
-      throw new DecodingException("run index has only " + bytes.length() + " bytes");
+  /** Summarizes the stored index {@code encoded}. It keeps no reference to that. */
+  public RunIndex(Bytes encoded, int blocksPerPage) {
+    if (encoded.length() < HEADER_BYTES) {
+      throw new DecodingException("run index has only " + encoded.length() + " bytes");
     }
-    ByteBuffer buffer = bytes.toByteBuffer().order(ByteOrder.LITTLE_ENDIAN);
-    int version = buffer.getInt();
-    if (version < LEGACY_VERSION || version > EXPIRING_VERSION) {
+    ByteBuffer buffer = encoded.toByteBuffer().slice().order(ByteOrder.LITTLE_ENDIAN);
+    version = buffer.getInt();
+    if (version < LEGACY_VERSION || version > VERSION) {
       throw new DecodingException(
-          "run format version is " + version + ", expected at most " + EXPIRING_VERSION);
+          "run format version is " + version + ", expected at most " + VERSION);
     }
-    int entryCount = buffer.getInt();
-    int contentChecksum = buffer.getInt();
-    int blockCount = buffer.getInt();
+    entryCount = buffer.getInt();
+    buffer.getInt(); // The content checksum only makes the index's own checksum identify the run.
+    blockCount = buffer.getInt();
     int wordCount = buffer.getInt();
-    long[] sampleDeadlines = new long[version == EXPIRING_VERSION ? SAMPLE_COUNT : 0];
-    if (blockCount < 1
-        || wordCount < 1
-        || (long) blockCount * (Long.BYTES + Integer.BYTES)
-                + ((long) wordCount + sampleDeadlines.length) * Long.BYTES
-            != buffer.remaining()) {
+    long extraBytes =
+        buffer.remaining()
+            - (long) blockCount * IndexPage.BYTES_PER_BLOCK
+            - (long) wordCount * Long.BYTES;
+    boolean hasDeadlines = extraBytes > Long.BYTES;
+    int extraWordCount = version < VERSION ? 0 : 1 + (hasDeadlines ? SAMPLE_COUNT : 0);
+    if (blockCount < 1 || wordCount < 1 || extraBytes != (long) extraWordCount * Long.BYTES) {
       throw new DecodingException(
           "run index of %d bytes declares %d blocks and %d filter words"
-              .formatted(bytes.length(), blockCount, wordCount));
+              .formatted(encoded.length(), blockCount, wordCount));
     }
-    long[] lastHashes = new long[blockCount];
-    long[] filterWords = new long[wordCount];
-    int[] blockEnds = new int[lastHashes.length];
-    buffer.asLongBuffer().get(lastHashes).get(filterWords).get(sampleDeadlines);
-    buffer.position(buffer.limit() - blockEnds.length * Integer.BYTES).asIntBuffer().get(blockEnds);
-    long previousEnd = 0;
-    for (int blockEnd : blockEnds) {
-      if (blockEnd - previousEnd <= CHECKSUM_BYTES) {
-        throw new DecodingException("run block at " + previousEnd + " ends at " + blockEnd);
-      }
-      previousEnd = blockEnd;
-    }
-    return new RunIndex(
-        version,
-        entryCount,
-        contentChecksum,
-        lastHashes,
-        blockEnds,
-        new BloomFilter(filterWords),
-        sampleDeadlines);
-  }
-
-  public Bytes encode() {
-    int blockEndsOffset =
-        HEADER_BYTES
-            + (lastHashes.length + filter.words().length + sampleDeadlines.length) * Long.BYTES;
-    var buffer =
-        ByteBuffer.allocate(blockEndsOffset + blockEnds.length * Integer.BYTES)
-            .order(ByteOrder.LITTLE_ENDIAN);
-    buffer.putInt(version).putInt(entryCount).putInt(contentChecksum);
-    buffer.putInt(lastHashes.length).putInt(filter.words().length);
-    buffer.asLongBuffer().put(lastHashes).put(filter.words()).put(sampleDeadlines);
-    buffer.position(blockEndsOffset).asIntBuffer().put(blockEnds);
-    return Bytes.wrap(buffer.array());
+    this.blocksPerPage = Math.min(blocksPerPage, blockCount);
+    filterBytes = wordCount * Long.BYTES;
+    filterChecksum = computeChecksum(slice(encoded, getFilterOffset(), filterBytes));
+    buffer.position(getFilterOffset() + filterBytes);
+    firstHash = version < VERSION ? Long.MIN_VALUE : buffer.getLong();
+    sampleDeadlines = new long[hasDeadlines ? SAMPLE_COUNT : 0];
+    buffer.asLongBuffer().get(sampleDeadlines);
+    blockEndsOffset = encoded.length() - blockCount * Integer.BYTES;
+    dataBytes = verifyBlockEnds(buffer.position(blockEndsOffset));
+    pages = new PageSummary[Math.ceilDiv(blockCount, blocksPerPage)];
+    lastHashesByPage = new long[pages.length];
+    summarizePages(encoded);
   }
 
   public static int computeChecksum(Bytes bytes) {
@@ -119,86 +86,110 @@ public final class RunIndex {
     return (int) checksum.getValue();
   }
 
-  /** Returns whether the run is not in {@link KeyOrder}, and so cannot be merged as it is. */
-  public boolean isLegacy() {
-    return version == LEGACY_VERSION;
-  }
-
   /** Returns the hash by which a {@linkplain #isLegacy legacy} run is sorted. */
   public static long computeLegacyHash(Bytes key) {
     return KeyHash.compute(key.array(), key.offset(), key.length(), KeyHash.RUN_SEED);
   }
 
-  /** Returns false only if no key of the run has the {@link KeyOrder} {@code hash}. */
-  public boolean mayContain(long hash) {
-    return isLegacy() || filter.mayContain(KeyHash.mix(hash));
+  /** Returns whether the run is not in {@link KeyOrder}, and so cannot be merged as it is. */
+  public boolean isLegacy() {
+    return version == LEGACY_VERSION;
   }
 
-  /**
-   * Returns the only block that can hold {@code key}, or {@link #NO_BLOCK}.
-   *
-   * @param hash the key's hash in {@link KeyOrder}
-   */
-  public int findBlock(Bytes key, long hash) {
-    long sortHash = isLegacy() ? computeLegacyHash(key) : hash;
-    if (!filter.mayContain(isLegacy() ? sortHash : KeyHash.mix(hash))
-        || sortHash > lastHashes[lastHashes.length - 1]) {
-      return NO_BLOCK;
-    }
-    return countBlocksBefore(sortHash);
+  /** Returns the hash that orders {@code key} in this run, given its {@link KeyOrder} hash. */
+  public long getSortHash(Bytes key, long hash) {
+    return isLegacy() ? computeLegacyHash(key) : hash;
   }
 
-  /** Returns the number of blocks whose hashes are all below {@code sortHash}. */
-  public int countBlocksBefore(long sortHash) {
-    int index = Arrays.binarySearch(lastHashes, sortHash);
+  /** Returns the value that the filter holds for an entry with {@code sortHash}. */
+  public long getFilterHash(long sortHash) {
+    return isLegacy() ? sortHash : KeyHash.mix(sortHash);
+  }
+
+  /** Returns a lower bound of the sort hashes, which is exact since version 3. */
+  public long getFirstHash() {
+    return firstHash;
+  }
+
+  public long getLastHash() {
+    return lastHashesByPage[pages.length - 1];
+  }
+
+  public boolean isInRange(long sortHash) {
+    return sortHash >= firstHash && sortHash <= getLastHash();
+  }
+
+  public int getPageCount() {
+    return pages.length;
+  }
+
+  /** Returns the first page whose last hash is at least {@code sortHash}, or the page count. */
+  public int findPage(long sortHash) {
+    int index = Arrays.binarySearch(lastHashesByPage, sortHash);
     return index >= 0 ? index : -index - 1;
   }
 
-  /** Returns the block that covers {@code position}, or the block count beyond the last one. */
-  public int findBlockAt(int position) {
-    int index = Arrays.binarySearch(blockEnds, position);
-    return index >= 0 ? index + 1 : -index - 1;
+  public int getPageOfBlock(int block) {
+    return block / blocksPerPage;
   }
 
-  /** Returns the end of the longest non-empty range from {@code firstBlock} within the limit. */
-  public int findEndBlock(int firstBlock, int maxBytes) {
-    return Math.max(firstBlock + 1, findBlockAt(getPosition(firstBlock) + maxBytes));
-  }
-
-  /** Returns whether {@code blocks} is an intact copy of the blocks in the half-open range. */
-  public boolean verifyBlocks(int firstBlock, int endBlock, Bytes blocks) {
-    if (blocks.length() != getPosition(endBlock) - getPosition(firstBlock)) {
-      return false;
+  /** Returns about where {@code block} starts, without its page. It may be the block count. */
+  public int estimatePosition(int block) {
+    if (block == blockCount) {
+      return dataBytes;
     }
-    int offset = blocks.offset();
-    for (int block = firstBlock; block < endBlock; block++) {
-      int length = getBlockBytes(block) - CHECKSUM_BYTES;
-      int expected = (int) KeyHash.readWord(blocks.array(), offset + length, CHECKSUM_BYTES);
-      if (computeChecksum(new Bytes(blocks.array(), offset, length)) != expected) {
-        return false;
-      }
-      offset += getBlockBytes(block);
-    }
-    return true;
+    int page = getPageOfBlock(block);
+    long start = pages[page].startPosition;
+    long end = page + 1 < pages.length ? pages[page + 1].startPosition : dataBytes;
+    return (int) (start + (end - start) * (block % blocksPerPage) / countBlocks(page));
   }
 
-  /** Returns where {@code block} starts. For the block count, that is where the index starts. */
-  public int getPosition(int block) {
-    return block == 0 ? 0 : blockEnds[block - 1];
+  /** Returns the first of the two ranges that store {@code page}. */
+  public RunRange getHashesRange(int page) {
+    return createRange(
+        getHashesOffset(page), countBlocks(page) * Long.BYTES, pages[page].hashesChecksum);
   }
 
-  public int getBlockBytes(int block) {
-    return blockEnds[block] - getPosition(block);
+  /** Returns the second of the two ranges that store {@code page}. */
+  public RunRange getEndsRange(int page) {
+    return createRange(
+        getEndsOffset(page), countBlocks(page) * Integer.BYTES, pages[page].endsChecksum);
+  }
+
+  public RunRange getFilterRange() {
+    return createRange(getFilterOffset(), filterBytes, filterChecksum);
+  }
+
+  /** Decodes {@code page} from the verified content of its two ranges. */
+  public IndexPage decodePage(int page, Bytes hashes, Bytes ends) {
+    return new IndexPage(page * blocksPerPage, pages[page].startPosition, hashes, ends);
+  }
+
+  public IndexPage readPage(int page, RunRange.Reader reader) throws IOException {
+    return decodePage(page, reader.read(getHashesRange(page)), reader.read(getEndsRange(page)));
+  }
+
+  /** Decodes {@code page} from the whole stored index. */
+  public IndexPage extractPage(int page, Bytes encoded) {
+    return decodePage(page, sliceHashes(page, encoded), sliceEnds(page, encoded));
+  }
+
+  /** Returns the filter's words within the whole stored index. */
+  public Bytes extractFilter(Bytes encoded) {
+    return slice(encoded, getFilterOffset(), filterBytes);
+  }
+
+  public int getFilterBytes() {
+    return filterBytes;
   }
 
   /** Returns the total length of the blocks. */
   public int getDataBytes() {
-    return getPosition(getBlockCount());
+    return dataBytes;
   }
 
-  /** Returns the block of a sample. Each byte of the run is equally likely to be in it. */
-  public int getSampleBlock(int sample) {
-    return findBlockAt((int) ((long) getDataBytes() * sample / SAMPLE_COUNT));
+  public long getSampleHash(int sample) {
+    return sampleHashes[sample];
   }
 
   public boolean hasDeadlines() {
@@ -209,31 +200,85 @@ public final class RunIndex {
     return hasDeadlines() && sampleDeadlines[sample] <= time;
   }
 
-  /** Adds the samples of {@code deadlinesByBlock}, unless none of them ever expires. */
-  RunIndex withDeadlines(LongList deadlinesByBlock) {
-    long[] deadlines = new long[SAMPLE_COUNT];
-    Arrays.setAll(deadlines, sample -> deadlinesByBlock.getLong(getSampleBlock(sample)));
-    return Arrays.stream(deadlines).allMatch(deadline -> deadline == Long.MAX_VALUE)
-        ? this
-        : new RunIndex(
-            EXPIRING_VERSION,
-            entryCount,
-            contentChecksum,
-            lastHashes,
-            blockEnds,
-            filter,
-            deadlines);
-  }
-
-  public long getLastHash(int block) {
-    return lastHashes[block];
-  }
-
   public int getBlockCount() {
-    return blockEnds.length;
+    return blockCount;
   }
 
   public int getEntryCount() {
     return entryCount;
+  }
+
+  /** Returns a position in the block of a sample. Each byte is equally likely to be in that. */
+  static int getSamplePosition(int sample, int dataBytes) {
+    return (int) ((long) dataBytes * sample / SAMPLE_COUNT);
+  }
+
+  /** Returns the end of the last block. */
+  private static int verifyBlockEnds(ByteBuffer blockEnds) {
+    long previousEnd = 0;
+    while (blockEnds.hasRemaining()) {
+      int blockEnd = blockEnds.getInt();
+      if (blockEnd - previousEnd <= CHECKSUM_BYTES) {
+        throw new DecodingException("run block at " + previousEnd + " ends at " + blockEnd);
+      }
+      previousEnd = blockEnd;
+    }
+    return (int) previousEnd;
+  }
+
+  private void summarizePages(Bytes encoded) {
+    int position = 0;
+    int sample = 0;
+    for (int page = 0; page < pages.length; page++) {
+      pages[page] =
+          new PageSummary(
+              position,
+              computeChecksum(sliceHashes(page, encoded)),
+              computeChecksum(sliceEnds(page, encoded)));
+      IndexPage content = extractPage(page, encoded);
+      lastHashesByPage[page] = content.getLastHash(content.getEndBlock() - 1);
+      position = content.getPosition(content.getEndBlock());
+      for (; sample < SAMPLE_COUNT && getSamplePosition(sample, dataBytes) < position; sample++) {
+        sampleHashes[sample] =
+            content.getLastHash(content.findBlockAt(getSamplePosition(sample, dataBytes)));
+      }
+    }
+  }
+
+  /** The index is written last, so a corrupt one is repaired by a download of the last block. */
+  private RunRange createRange(int offset, int length, int checksum) {
+    return new RunRange(
+        dataBytes + offset,
+        length,
+        blockCount - 1,
+        content -> content.length() == length && computeChecksum(content) == checksum);
+  }
+
+  private Bytes sliceHashes(int page, Bytes encoded) {
+    return slice(encoded, getHashesOffset(page), countBlocks(page) * Long.BYTES);
+  }
+
+  private Bytes sliceEnds(int page, Bytes encoded) {
+    return slice(encoded, getEndsOffset(page), countBlocks(page) * Integer.BYTES);
+  }
+
+  private int countBlocks(int page) {
+    return Math.min(blocksPerPage, blockCount - page * blocksPerPage);
+  }
+
+  private int getHashesOffset(int page) {
+    return HEADER_BYTES + page * blocksPerPage * Long.BYTES;
+  }
+
+  private int getEndsOffset(int page) {
+    return blockEndsOffset + page * blocksPerPage * Integer.BYTES;
+  }
+
+  private int getFilterOffset() {
+    return HEADER_BYTES + blockCount * Long.BYTES;
+  }
+
+  private static Bytes slice(Bytes bytes, int offset, int length) {
+    return new Bytes(bytes.array(), bytes.offset() + offset, length);
   }
 }

@@ -6,11 +6,18 @@ import dev.ebb.cluster.io.DiskFile;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Arrays;
 import java.util.zip.CRC32C;
 
 /** Writes the blocks of one run, and builds its index. */
 public final class RunWriter {
   private static final int BLOCK_BYTES = 4096;
+
+  /** Bounds what a lookup copies and scans, for an index of under 0.2 bytes an entry. */
+  private static final int BLOCK_ENTRY_COUNT = 64;
+
   private static final int BUFFER_BYTES = 256 << 10;
 
   /** Such entries get twice the filter bits, for about a tenth of the needless block reads. */
@@ -25,7 +32,9 @@ public final class RunWriter {
   private final CRC32C contentChecksum = new CRC32C();
   private int writtenBytes;
   private int blockOffset;
+  private int blockEntryCount;
   private int entryCount;
+  private long firstHash;
   private long lastHash;
   private long lastDeadline;
 
@@ -41,7 +50,8 @@ public final class RunWriter {
 
   /** Appends {@code entry}. Entries with equal hashes share a block, so a lookup reads one. */
   public void add(long hash, EntryCursor entry, long deadline) throws IOException {
-    if (buffer.getSize() - blockOffset >= BLOCK_BYTES && hash != lastHash) {
+    if ((buffer.getSize() - blockOffset >= BLOCK_BYTES || blockEntryCount >= BLOCK_ENTRY_COUNT)
+        && hash != lastHash) {
       finishBlock();
       if (buffer.getSize() >= BUFFER_BYTES) {
         writeBuffer();
@@ -51,27 +61,64 @@ public final class RunWriter {
     filter.add(KeyHash.mix(hash));
     lastHash = hash;
     lastDeadline = deadline;
-    entryCount++;
+    if (entryCount++ == 0) {
+      firstHash = hash;
+    }
+    blockEntryCount++;
   }
 
   public int getSizeBytes() {
     return writtenBytes + buffer.getSize();
   }
 
-  /** Writes the last block of a non-empty run. The caller appends the returned index. */
-  public RunIndex finish() throws IOException {
+  public int getEntryCount() {
+    return entryCount;
+  }
+
+  /** Writes the last block and the index of a non-empty run, and returns that index. */
+  public Bytes finish() throws IOException {
     finishBlock();
     writeBuffer();
-    return new RunIndex(
-            RunIndex.VERSION,
-            entryCount,
-            (int) contentChecksum.getValue(),
-            lastHashes.toLongArray(),
-            blockEnds.toIntArray(),
-            filter.shrink(
-                writtenBytes / entryCount >= LARGE_ENTRY_BYTES ? 2L * entryCount : entryCount),
-            new long[0])
-        .withDeadlines(lastDeadlines);
+    Bytes index = encodeIndex();
+    file.write(index.toByteBuffer(), writtenBytes);
+    return index;
+  }
+
+  private Bytes encodeIndex() {
+    boolean hasLargeEntries = writtenBytes / entryCount >= LARGE_ENTRY_BYTES;
+    long[] words = filter.shrink(hasLargeEntries ? 2L * entryCount : entryCount).words();
+    long[] deadlines = sampleDeadlines();
+    int blockCount = blockEnds.size();
+    int blockEndsOffset =
+        RunIndex.HEADER_BYTES + (blockCount + words.length + 1 + deadlines.length) * Long.BYTES;
+    var index =
+        ByteBuffer.allocate(blockEndsOffset + blockCount * Integer.BYTES)
+            .order(ByteOrder.LITTLE_ENDIAN);
+    index.putInt(RunIndex.VERSION).putInt(entryCount).putInt((int) contentChecksum.getValue());
+    index.putInt(blockCount).putInt(words.length);
+    index
+        .asLongBuffer()
+        .put(lastHashes.elements(), 0, blockCount)
+        .put(words)
+        .put(firstHash)
+        .put(deadlines);
+    index.position(blockEndsOffset).asIntBuffer().put(blockEnds.elements(), 0, blockCount);
+    return Bytes.wrap(index.array());
+  }
+
+  /** Returns no deadlines if no sample ever expires. */
+  private long[] sampleDeadlines() {
+    long[] deadlines = new long[RunIndex.SAMPLE_COUNT];
+    int block = 0;
+    for (int sample = 0; sample < deadlines.length; sample++) {
+      while (blockEnds.getInt(block) <= RunIndex.getSamplePosition(sample, writtenBytes)) {
+        block++;
+      }
+      deadlines[sample] = lastDeadlines.getLong(block);
+    }
+    return Arrays.stream(deadlines).allMatch(deadline -> deadline == Long.MAX_VALUE)
+        ? new long[0]
+        : deadlines;
   }
 
   private void finishBlock() {
@@ -83,6 +130,7 @@ public final class RunWriter {
     lastDeadlines.add(lastDeadline);
     blockEnds.add(getSizeBytes());
     blockOffset = buffer.getSize();
+    blockEntryCount = 0;
   }
 
   private void writeBuffer() throws IOException {

@@ -101,9 +101,7 @@ public final class OfflineTaskStore extends SynchronousTaskStore {
       cursor.advance();
       writer.add(change.getKey().hash(), cursor, deadlineReader.getDeadline(cursor));
     }
-    RunIndex index = writer.finish();
-    Bytes encodedIndex = index.encode();
-    file.write(encodedIndex.toByteBuffer(), index.getDataBytes());
+    Bytes encodedIndex = writer.finish();
     files.add(
         new RunFile(
             name, file.getSize(), encodedIndex.length(), RunIndex.computeChecksum(encodedIndex)));

@@ -50,6 +50,10 @@ public final class LocalFile {
     return exists;
   }
 
+  public synchronized boolean hasUser() {
+    return referenceCount > 0;
+  }
+
   /** Returns whether several users have retained the file. */
   public synchronized boolean isShared() {
     return referenceCount > 1;

@@ -21,6 +21,7 @@ public final class LocalFiles {
   private final Disk disk;
   private final Background background;
   private final SortedMap<String, LocalFile> files = new TreeMap<>();
+  private volatile long lastUsableBytes = Long.MAX_VALUE;
 
   /** Adopts the files that an earlier process left. */
   public LocalFiles(Disk disk, Background background) {
@@ -47,14 +48,21 @@ public final class LocalFiles {
 
   /** Returns the free space of the disk. It blocks. */
   public long getUsableBytes() throws IOException {
-    return disk.getUsableBytes();
+    long usableBytes = disk.getUsableBytes();
+    lastUsableBytes = usableBytes;
+    return usableBytes;
+  }
+
+  /** Returns the latest result of {@link #getUsableBytes}. */
+  public long getLastUsableBytes() {
+    return lastUsableBytes;
   }
 
   /** Throws unless the disk has {@code byteCount} usable bytes. It blocks. */
   public void requireSpace(long byteCount) throws IOException {
     long usableBytes = getUsableBytes();
     if (usableBytes < byteCount) {
-      throw new IOException("disk has " + usableBytes + " usable bytes, needs " + byteCount);
+      throw new LowSpaceException(usableBytes, byteCount);
     }
   }
 
@@ -98,6 +106,13 @@ public final class LocalFiles {
 
   public synchronized void close() {
     files.values().forEach(LocalFiles::closeFile);
+  }
+
+  /** The failure of {@link #requireSpace}. */
+  public static final class LowSpaceException extends IOException {
+    LowSpaceException(long usableBytes, long requiredBytes) {
+      super("disk has " + usableBytes + " usable bytes, needs " + requiredBytes);
+    }
   }
 
   private static void closeFile(LocalFile file) {

@@ -90,6 +90,63 @@ final class FullDiskTest {
   }
 
   @Test
+  void garbageOfEvictedRunsStaysBelowTheLiveSize() throws IOException {
+    node.getDisk().setCapacityBytes(DiskReserves.RECLAIM_BYTES + FREE_BYTES);
+    long liveBytes = (long) KEY_COUNT * VALUE_LENGTH;
+    int sliceSize = KEY_COUNT / 8;
+
+    for (int slice = 0; slice < 40; slice++) {
+      int start = slice % 8 * sliceSize;
+      client.putRange(start, start + sliceSize, VALUE_LENGTH + slice / 8);
+      assertThat(TestCluster.sumSizes(client.checkpoint())).isLessThan(2 * liveBytes);
+      simulation.runFor(Duration.ofSeconds(10));
+    }
+
+    assertThat(client.store.estimateFootprint().liveBytes())
+        .isBetween(liveBytes * 9 / 10, liveBytes * 11 / 10);
+    cluster
+        .addNode(1 << 20)
+        .open(TestCluster.TASK, client.checkpoint())
+        .assertRange(0, KEY_COUNT, VALUE_LENGTH + 4);
+  }
+
+  @Test
+  void mergeMayWriteMoreThanTheDiskHolds() {
+    startMergeOnFullDisk();
+    simulation.runFor(Duration.ofMinutes(5));
+
+    List<RunFile> runs = client.checkpoint();
+    assertThat(TestCluster.sumSizes(runs)).isLessThan(KEY_COUNT * VALUE_LENGTH * 11L / 10);
+    client.assertRange(0, KEY_COUNT, VALUE_LENGTH + 1);
+  }
+
+  @Test
+  void cancelledMergeDeletesTheRunsThatItUploadedEarly() throws IOException {
+    startMergeOnFullDisk();
+    var objects = simulation.getObjectStore();
+    List<String> inputNames = objects.listObjects("tasks/");
+    int writeCount = objects.listWrittenNames().size();
+    simulation.runUntil(
+        () -> objects.listWrittenNames().size() > writeCount + 3, TestCluster.TIMEOUT);
+
+    client.store.close();
+    simulation.runFor(Duration.ofMinutes(1));
+
+    assertThat(objects.listObjects("tasks/")).isEqualTo(inputNames);
+  }
+
+  /** Leaves two versions of each key in the object store, and room to merge a quarter of one. */
+  private void startMergeOnFullDisk() {
+    node.getDisk().setCapacityBytes(DiskReserves.FLUSH_BYTES + 64 * FREE_BYTES);
+    client.putRange(0, KEY_COUNT, VALUE_LENGTH);
+    client.putRange(0, KEY_COUNT, VALUE_LENGTH + 1);
+    simulation.runFor(Duration.ofMinutes(1));
+    assertThat(TestCluster.sumSizes(client.checkpoint()))
+        .isGreaterThan(2L * KEY_COUNT * VALUE_LENGTH);
+    node.getDisk().setCapacityBytes(DiskReserves.MERGE_BYTES + FREE_BYTES);
+  }
+
+  @Test
   void deletesUnusedFilesAtOnceWhenTheDiskIsLow() {
     client.putRange(0, 100, VALUE_LENGTH);
     client.checkpoint();

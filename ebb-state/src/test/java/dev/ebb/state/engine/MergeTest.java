@@ -160,11 +160,17 @@ final class MergeTest {
 
   /** Runs until the merge of eight checkpointed runs has just been uploaded. */
   private void uploadLargeMerge() throws IOException {
-    for (int start = 0; start < 80; start += 10) {
-      client.putRange(start, start + 10, 2048);
+    for (int first = 0; first < 8; first++) {
+      for (int id = first; id < 80; id += 8) { // Runs with disjoint ranges would need no merge.
+        client.putRange(id, id + 1, 2048);
+      }
       client.checkpoint();
     }
-    readAbsentKeys(2000);
+    for (int index = 1; index <= 2000; index++) {
+      Encoder key = encodeKey(40);
+      key.writeInt(index);
+      assertThat(client.get(key)).isNull();
+    }
     client.putRange(80, 81, 1);
     client.checkpoint();
     for (int step = 0; countObjects() < 9; step++) {

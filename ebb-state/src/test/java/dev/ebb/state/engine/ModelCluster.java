@@ -22,7 +22,9 @@ final class ModelCluster {
     simulation = cluster.simulation;
     random = simulation.getRandom();
     for (long cacheBytes : new long[] {8 << 10, 128 << 10, 2 << 20}) {
-      nodes.add(cluster.addNode(cacheBytes));
+      var indexLimits =
+          new IndexLimits(1 << random.nextInt(6), 1 << random.nextInt(14), 1 << random.nextInt(14));
+      nodes.add(cluster.addNode(cacheBytes, indexLimits));
       nodes.getLast().getDisk().setCacheMissPeriod(random.nextInt(4));
     }
     tasks = List.of(new ModelTask(this, 0), new ModelTask(this, 1), new ModelTask(this, 2));
@@ -60,6 +62,7 @@ final class ModelCluster {
     simulation.runFor(Duration.ofHours(26));
     for (Node node : nodes) {
       assertThat(node.engine.getCachedBytes()).isZero();
+      assertThat(node.engine.getIndexCache().getPageBytes()).isZero();
       assertThat(node.getDisk().listFiles()).isEmpty();
     }
   }

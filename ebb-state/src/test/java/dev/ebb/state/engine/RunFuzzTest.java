@@ -8,6 +8,7 @@ import dev.ebb.simulation.Fuzzer;
 import dev.ebb.state.ChangeFeed;
 import dev.ebb.state.RunFile;
 import dev.ebb.state.StandbyStore;
+import dev.ebb.state.format.IndexPage;
 import dev.ebb.state.format.RunIndex;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -55,15 +56,17 @@ final class RunFuzzTest {
     byte[] original = Arrays.copyOfRange(content, (int) run.getIndexPosition(), content.length);
 
     for (int count = 0; count < Fuzzer.scaleCount(5000); count++) {
+      Bytes encoded = Bytes.wrap(fuzzer.mutate(original));
       RunIndex index;
       try {
-        index = RunIndex.decode(Bytes.wrap(fuzzer.mutate(original)));
+        index = new RunIndex(encoded, 2);
       } catch (DecodingException _) {
         continue;
       }
-      int block = index.findBlock(Bytes.EMPTY, fuzzer.getRandom().nextLong());
-      if (block != RunIndex.NO_BLOCK) {
-        assertThat(index.getBlockBytes(block)).isGreaterThan(RunIndex.CHECKSUM_BYTES);
+      long hash = fuzzer.getRandom().nextLong();
+      if (index.isInRange(hash)) {
+        IndexPage page = index.extractPage(index.findPage(hash), encoded);
+        assertThat(page.getBlockBytes(page.findBlock(hash))).isGreaterThan(RunIndex.CHECKSUM_BYTES);
       }
     }
   }

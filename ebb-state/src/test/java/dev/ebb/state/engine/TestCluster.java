@@ -28,7 +28,11 @@ final class TestCluster {
   }
 
   Node addNode(long cacheBytes) {
-    return new Node(simulation.addMachine("node-" + nodeCount++), cacheBytes);
+    return addNode(cacheBytes, IndexLimits.createDefault(cacheBytes));
+  }
+
+  Node addNode(long cacheBytes, IndexLimits indexLimits) {
+    return new Node(simulation.addMachine("node-" + nodeCount++), cacheBytes, indexLimits);
   }
 
   void setObjectStoreAvailable(boolean isAvailable) {
@@ -42,9 +46,11 @@ final class TestCluster {
   final class Node {
     final Machine machine;
     private final long cacheBytes;
+    private final IndexLimits indexLimits;
     StateEngine engine;
 
-    Node(Machine machine, long cacheBytes) {
+    Node(Machine machine, long cacheBytes, IndexLimits indexLimits) {
+      this.indexLimits = indexLimits;
       this.machine = machine;
       this.cacheBytes = cacheBytes;
       startEngine();
@@ -63,7 +69,8 @@ final class TestCluster {
               disk,
               simulation.getObjectStore(),
               cacheBytes,
-              MAX_RUN_BYTES);
+              MAX_RUN_BYTES,
+              indexLimits);
     }
 
     StoreClient openInactive(TaskId task, int epoch, List<RunFile> runs, Node peer) {

@@ -419,7 +419,8 @@ public final class Task {
             getStore().getCachedBytes(),
             outbox.blocksProcessing(),
             outputs.countDeadLetters(),
-            binding.takeProgress(services.loop().getWallTimeMs(), outputs.takeProgress()));
+            binding.takeProgress(services.loop().getWallTimeMs(), outputs.takeProgress()),
+            getStore().estimateFootprint());
     inbox
         .getBatchSizer()
         .setNanosPerRecord(processedRecords == 0 ? 0 : report.executionNanos() / processedRecords);
