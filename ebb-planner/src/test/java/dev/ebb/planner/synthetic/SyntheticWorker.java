@@ -3,6 +3,7 @@ package dev.ebb.planner.synthetic;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.control.CpuTime;
+import dev.ebb.cluster.control.StateFootprint;
 import dev.ebb.cluster.control.TaskProgress;
 import dev.ebb.cluster.control.TaskReport;
 import dev.ebb.cluster.control.WorkerReport;
@@ -161,7 +162,8 @@ public final class SyntheticWorker {
               false,
               0,
               createProgress(
-                  chain == conditions.workload().outputChain() ? processedRate * fraction : 0)));
+                  chain == conditions.workload().outputChain() ? processedRate * fraction : 0),
+ new StateFootprint(task.getStateBytes(conditions.workload()), 0)));
       task.remoteReadFactor *= 0.9;
     }
     for (int chain = 0; chain < chainShares.length; chain++) {
