@@ -163,7 +163,7 @@ public final class SyntheticWorker {
               0,
               createProgress(
                   chain == conditions.workload().outputChain() ? processedRate * fraction : 0),
- new StateFootprint(task.getStateBytes(conditions.workload()), 0)));
+              new StateFootprint(task.getStateBytes(conditions.workload()), 0)));
       task.remoteReadFactor *= 0.9;
     }
     for (int chain = 0; chain < chainShares.length; chain++) {

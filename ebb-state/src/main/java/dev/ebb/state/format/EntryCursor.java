@@ -51,7 +51,7 @@ public final class EntryCursor {
     long declaredLength;
     if (limit - start >= 2 && (array[start] | array[start + 1]) >= 0) { // Two lengths of one byte
       keyLength = array[start];
-      declaredLength = array[start + 1] - 1;
+      declaredLength = array[start + 1] - 1L;
       keyOffset = start + 2;
     } else {
       decoder.reset(array, start, limit - start);
