@@ -17,3 +17,7 @@ Spares follow the same rule, since a seal must reach each of them. Without a usa
 waits for 15 s while two copies are left. Two preemptible copies now count as one, and are repaired after 2 s. A preemption within that time still makes the tasks wait.
 
 **Limit.** The stable nodes take a third of the spot workers' log writes. How many writers one of them carries was not measured.
+
+**A slow stable node is no failed one.** `ZoneIT` once waited for 120 s after its preemption, on an overloaded machine. By the code, a writer that had left both stable replicas for their lag
+planned a segment on the three spot nodes, and a seal must reach even an unused one. `PreemptionTest` reproduced that with a pause of 1 s. Zones had the same gap.
+A writer now prefers a quarantined replica to such a set, and waits for a silent one until it is fenced, or for 8 s, which covers a full disk. Such a set always needed Raft, so nothing more waits for a quorum.

@@ -3,6 +3,7 @@ package dev.ebb.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ebb.cluster.metadata.Member;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -26,6 +27,34 @@ class PreemptionTest {
     spotNodes.forEach(TestCluster.Node::crashAndFence);
 
     writers.forEach(cluster::assertAcknowledgedEntriesAreReadable);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1000, 2000, 2300, 2600})
+  void logsSurviveAPreemptionWhileTheOtherNodesAreSlow(int preemptionDelayMs) {
+    List<TestCluster.Node> stableNodes = addNodes(2, true, false);
+    List<TestCluster.Node> spotNodes = addNodes(3, true, true);
+    List<TestWriter> writers = spotNodes.stream().map(TestCluster.Node::startWriter).toList();
+    cluster.runForMs(1000);
+
+    stableNodes.forEach(node -> node.machine.pause());
+    cluster.runForMs(preemptionDelayMs);
+    spotNodes.forEach(TestCluster.Node::crashAndFence);
+    stableNodes.forEach(node -> node.machine.resume());
+
+    writers.forEach(cluster::assertAcknowledgedEntriesAreReadable);
+  }
+
+  @Test
+  void writerContinuesOnPreemptibleNodesIfTheOnlyOtherOneStaysUnwritable() {
+    TestCluster.Node stableNode = cluster.addNode(false);
+    TestWriter writer = addNodes(3, true, true).getFirst().startWriter();
+    cluster.runForMs(1000);
+
+    stableNode.getDisk().setFull(true);
+    cluster.runForMs(6000);
+
+    cluster.waitUntilDurable(writer, Duration.ofSeconds(10));
   }
 
   @Test

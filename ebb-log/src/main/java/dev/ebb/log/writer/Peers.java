@@ -77,6 +77,14 @@ final class Peers implements AutoCloseable {
     return (peer == null || peer.isResponsive) && !Members.isFenced(metadata, replica);
   }
 
+  /** Returns whether {@code replica} has been unusable for at least {@code duration}. */
+  boolean hasFailedFor(Incarnation replica, Duration duration) {
+    Peer peer = peers.get(replica);
+    return peer != null
+        && !peer.isResponsive
+        && loop.getNanoTime() - peer.failureNanos >= duration.toNanos();
+  }
+
   /** Returns the replicas whose probes have been unanswered for a while. */
   List<Member> listSilentReplicas() {
     return peers.values().stream()

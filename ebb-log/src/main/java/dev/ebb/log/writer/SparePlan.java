@@ -3,6 +3,7 @@ package dev.ebb.log.writer;
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.metadata.Member;
 import dev.ebb.log.Placement;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -13,11 +14,17 @@ import java.util.stream.Collectors;
 
 /** Decides on which sets of replicas a writer keeps a spare segment. */
 final class SparePlan {
+  /**
+   * How long a writer waits for a failed replica, unless that is fenced, before it puts all copies
+   * in one zone, on one machine or on preemptible nodes. It exceeds the leader's timeouts.
+   */
+  private static final Duration SPREAD_TIMEOUT = Duration.ofSeconds(8);
+
   private SparePlan() {}
 
   /**
    * Returns the preferred set, then one without each of its members; or nothing, if fewer than two
-   * nodes are usable.
+   * nodes are usable, or only nodes that one outage can take.
    *
    * <p>Sets of two are avoided: a seal must hear from both replicas of such a spare if one has
    * restarted, even though the spare was never used. For the same reason, a spare within one zone
@@ -26,13 +33,24 @@ final class SparePlan {
   static List<List<Incarnation>> planReplicaSets(
       Placement placement, Incarnation writer, Peers peers) {
     Set<String> silentZones = findSilentZones(placement, peers);
+    Predicate<Member> isActive = member -> member.status() == Member.Status.ACTIVE;
+    Predicate<Member> isUsable = isActive.and(member -> peers.isUsable(member.getIncarnation()));
     Predicate<Member> isHealthy =
-        member ->
-            member.status() == Member.Status.ACTIVE
-                && peers.isUsable(member.getIncarnation())
-                && !silentZones.contains(member.descriptor().getZoneName())
-                && !peers.isQuarantined(member.getIncarnation());
+        isUsable.and(
+            member ->
+                !silentZones.contains(member.descriptor().getZoneName())
+                    && !peers.isQuarantined(member.getIncarnation()));
+    List<Incarnation> spreadSet =
+        toSortedIncarnations(
+            placement.chooseMembers(
+                List.of(),
+                Placement.REPLICA_COUNT,
+                isActive.and(
+                    member -> !peers.hasFailedFor(member.getIncarnation(), SPREAD_TIMEOUT))));
     List<Member> preferred = placement.chooseMembers(List.of(), Placement.REPLICA_COUNT, isHealthy);
+    if (placement.isLessSpread(toSortedIncarnations(preferred), spreadSet)) {
+      preferred = placement.chooseMembers(List.of(), Placement.REPLICA_COUNT, isUsable);
+    }
     // A draining or quarantined replica is better than stopping.
     preferred =
         placement.chooseMembers(
@@ -41,7 +59,9 @@ final class SparePlan {
             member ->
                 member.status() != Member.Status.STANDBY
                     && peers.isUsable(member.getIncarnation()));
-    if (preferred.size() < Placement.MIN_REPLICA_COUNT) {
+    List<Incarnation> preferredSet = toSortedIncarnations(preferred);
+    if (preferred.size() < Placement.MIN_REPLICA_COUNT
+        || placement.isLessSpread(preferredSet, spreadSet)) {
       return List.of();
     }
     var sets = new ArrayList<List<Member>>();
@@ -65,7 +85,6 @@ final class SparePlan {
     if (independent.size() == Placement.MIN_REPLICA_COUNT && !isCoordinator(placement, writer)) {
       sets.add(independent);
     }
-    List<Incarnation> preferredSet = toSortedIncarnations(preferred);
     return sets.stream()
         .map(SparePlan::toSortedIncarnations)
         .filter(set -> !placement.isLessSpread(set, preferredSet))

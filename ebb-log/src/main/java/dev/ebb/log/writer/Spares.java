@@ -146,7 +146,10 @@ final class Spares implements AutoCloseable {
     // An unplanned spare stays until it is replaced, since the coordinators may be down.
     boolean isPlanComplete = !plan.isEmpty() && missing.isEmpty();
     for (Segment spare : List.copyOf(spares)) {
-      if (!plan.contains(spare.replicas()) && (isPlanComplete || hasInactiveReplica(spare))) {
+      if (!plan.contains(spare.replicas())
+          && (isPlanComplete
+              || hasInactiveReplica(spare)
+              || isLessSpreadThanPreferred(spare.replicas()))) {
         spares.remove(spare);
         closeSegment(spare.number(), Segment.Extent.EMPTY);
       }
