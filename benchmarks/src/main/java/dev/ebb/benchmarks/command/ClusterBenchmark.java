@@ -2,6 +2,7 @@ package dev.ebb.benchmarks.command;
 
 import dev.ebb.benchmarks.checker.Checker;
 import dev.ebb.benchmarks.checker.LatencyRecorder;
+import dev.ebb.benchmarks.checker.LatencyTrace;
 import dev.ebb.benchmarks.checker.Verdict;
 import dev.ebb.benchmarks.cluster.ClusterMonitor;
 import dev.ebb.benchmarks.cluster.CpuSet;
@@ -15,6 +16,7 @@ import dev.ebb.benchmarks.workload.FenceFile;
 import dev.ebb.benchmarks.workload.LoadClock;
 import dev.ebb.benchmarks.workload.Workload;
 import java.io.IOException;
+import java.io.Writer;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
 
@@ -24,6 +26,7 @@ record ClusterBenchmark(
     LocalCluster.Config config,
     CpuNoise.Config noise,
     ClientOptions clients,
+    LatencyTraceOption latencyTrace,
     List<Fault> faults) {
   private record Result(
       Verdict verdict,
@@ -71,11 +74,16 @@ record ClusterBenchmark(
     String bootstrap = cluster.getBootstrapAddress();
     var monitor = ClusterMonitor.ofLocal(cluster);
     var injector = new FaultInjector(cluster, faults);
-    try (Checker checker = clients.createChecker(bootstrap, workload);
+    try (Writer trace = latencyTrace.openFile();
+        Checker checker = clients.createChecker(bootstrap, workload);
         Generator generator = clients.createGenerator(bootstrap, workload, Generator.Slice.ALL)) {
       Phases.runPreload(generator, cluster::throwIfExited);
       LoadClock clock = Phases.createClock();
       LatencyRecorder latency = checker.recordLatency(workload, clock);
+      if (trace != null) {
+        checker.addListenerFactory(
+            new LatencyTrace(trace, workload, clock, generator::getPartition)::stampReceipt);
+      }
       var busyShare = new BusyShareProbe(config.cpus(), workload, clock);
       List<Probe> probes =
           List.of(

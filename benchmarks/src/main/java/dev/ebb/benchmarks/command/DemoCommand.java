@@ -64,7 +64,12 @@ public final class DemoCommand implements Callable<Integer> {
     LocalCluster.Config config =
         cluster.createConfig(workload.getPipeline().toString(), maxWorkers, arguments);
     return new ClusterBenchmark(
-            workload, config, CpuNoise.Config.NONE, new ClientOptions(), List.of())
+            workload,
+            config,
+            CpuNoise.Config.NONE,
+            new ClientOptions(),
+            new LatencyTraceOption(),
+            List.of())
         .runBenchmark();
   }
 }

@@ -78,6 +78,7 @@ public final class FleetCommand implements Callable<Integer> {
   @Mixin private final ClusterOptions cluster = new ClusterOptions();
   @Mixin private final NoiseOptions noise = new NoiseOptions();
   @Mixin private final ClientOptions clients = new ClientOptions();
+  @Mixin private final LatencyTraceOption latencyTrace = new LatencyTraceOption();
 
   @Override
   public Integer call() throws IOException, InterruptedException, ExecutionException {
@@ -96,7 +97,8 @@ public final class FleetCommand implements Callable<Integer> {
             workload.getPipeline().toString(), peakWorkers, createArguments(peakWorkers));
     CpuNoise.Config noiseConfig =
         noise.createConfig(workloadOptions.fleet.getOrCreateSeed(), config.cpus().cpus().size());
-    return new ClusterBenchmark(workload, config, noiseConfig, clients, faults).runBenchmark();
+    return new ClusterBenchmark(workload, config, noiseConfig, clients, latencyTrace, faults)
+        .runBenchmark();
   }
 
   private int getPeakWorkers() {

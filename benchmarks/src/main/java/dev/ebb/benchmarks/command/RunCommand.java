@@ -12,8 +12,6 @@ import dev.ebb.benchmarks.workload.Workload;
 import java.io.IOException;
 import java.io.Writer;
 import java.net.URI;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -37,12 +35,6 @@ public final class RunCommand implements Callable<Integer> {
   private @Nullable URI adminUri;
 
   @Option(
-      names = "--latency-trace",
-      description =
-          "A CSV file for each alert's send time, input and output partition, and latency.")
-  private @Nullable Path traceFile;
-
-  @Option(
       names = "--machines",
       split = ",",
       paramLabel = "<host:port>",
@@ -53,6 +45,7 @@ public final class RunCommand implements Callable<Integer> {
   @Mixin private final StartOptions start = new StartOptions();
   @Mixin private final WorkloadOptions workloadOptions = new WorkloadOptions();
   @Mixin private final ClientOptions clients = new ClientOptions();
+  @Mixin private final LatencyTraceOption latencyTrace = new LatencyTraceOption();
 
   @Override
   public Integer call() throws IOException, InterruptedException, ExecutionException {
@@ -70,7 +63,7 @@ public final class RunCommand implements Callable<Integer> {
   private int runWorkload(Workload workload, @Nullable ClusterMonitor monitor)
       throws IOException, InterruptedException, ExecutionException {
     var slice = new Generator.Slice(0, start.generatorCount);
-    try (Writer trace = traceFile == null ? null : Files.newBufferedWriter(traceFile);
+    try (Writer trace = latencyTrace.openFile();
         Checker checker = clients.createChecker(bootstrap.servers, workload);
         Generator generator =
             start.hasSeparateChecker

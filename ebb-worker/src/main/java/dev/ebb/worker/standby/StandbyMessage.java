@@ -59,7 +59,8 @@ sealed interface StandbyMessage {
   /**
    * Announces a migration, which the holder answers with {@link Ready}. It may be repeated.
    *
-   * @param endsWarmUp whether the source nears saturation, and cannot wait for the holder's warm-up
+   * @param endsWarmUp whether the source's inputs are late, so that it cannot wait for the holder's
+   *     warm-up
    */
   record Offer(long stream, boolean endsWarmUp) implements StandbyMessage {}
 
