@@ -3,42 +3,65 @@ import { formatCompact, formatCount, formatTime } from "./format.js";
 
 const WIDTH = 420;
 const HEIGHT = 150;
-const PLOT = { left: 38, top: 28, bottom: HEIGHT - 20 };
+const PLOT = { left: 46, top: 28, bottom: HEIGHT - 20 };
 const TICK_SECONDS = [5, 15, 30, 60, 120, 300, 900, 1800, 3600, 7200, 21600];
 const MAX_TICK_COUNT = 6;
 
 /**
- * Plots a series over a period, and marks events above it. `getValue` returns null where a sample has no data,
- * and `reference` is an optional horizontal line.
+ * Plots a series over a period, and marks events above it. `getValue` returns null where a sample has no data.
+ * `comparison` is an optional dashed series, and `reference` an optional horizontal line.
  */
-export function createChart({ title, unit, period, getValue, eventKinds, reference }) {
-  const points = period.samples
-    .map((sample) => ({ startMs: sample.time_ms - 1000 * sample.seconds, endMs: sample.time_ms, value: getValue(sample) }))
-    .filter((point) => point.value != null);
-  const maxValue = roundUpAxis(Math.max(2, ...points.map((point) => point.value), 1.15 * (reference?.value ?? 0)));
+export function createChart({ title, formatValue, isLogarithmic, period, getValue, comparison, eventKinds, reference }) {
+  const points = listPoints(period, getValue);
+  const comparedPoints = comparison ? listPoints(period, comparison.getValue) : [];
+  const maxValue = Math.max(2, 1.15 * (reference?.value ?? 0), ...[...points, ...comparedPoints].map((point) => point.value));
+  const axis = isLogarithmic ? createLogarithmicAxis(maxValue, formatValue) : createLinearAxis(maxValue);
   const durationMs = Math.max(1, period.end_ms - period.start_ms);
   const scale = {
     toX: (timeMs) => PLOT.left + ((WIDTH - PLOT.left) * Math.max(0, timeMs - period.start_ms)) / durationMs,
-    toY: (value) => PLOT.bottom - ((PLOT.bottom - PLOT.top) * value) / maxValue,
+    toY: (value) => PLOT.bottom - (PLOT.bottom - PLOT.top) * axis.toFraction(value),
+  };
+  const describePoint = ({ value, sample }) => {
+    const compared = comparison?.getValue(sample);
+    return formatValue(value) + (compared == null ? "" : `, ${formatCount(compared)} ${comparison.label}`);
   };
   return createSvg(
     "svg",
     { class: "chart", viewBox: `0 0 ${WIDTH} ${HEIGHT}`, role: "img", "aria-label": title },
-    createValueAxis(maxValue, scale),
+    createValueAxis(axis, scale),
     createTimeAxis(period, scale),
+    splitAtGaps(comparedPoints).map((run) => createSvg("polyline", { class: "line compared", points: formatPoints(run, scale) })),
     splitAtGaps(points).flatMap((run) => createLine(run, scale)),
-    points.length === 0 && createLabel("no data", (PLOT.left + WIDTH) / 2, scale.toY(0.2 * maxValue), "middle"),
+    points.length === 0 && createLabel("no data", (PLOT.left + WIDTH) / 2, PLOT.bottom - 20, "middle"),
     reference && createReference(reference, scale),
-    points.map((point) => createHoverTarget(point, unit, scale)),
+    points.map((point) => createHoverTarget(point, describePoint(point), scale)),
     period.events.filter((event) => eventKinds.includes(event.kind)).map((event) => createMarker(event, scale)),
   );
 }
 
-function createValueAxis(maxValue, { toY }) {
-  return [0, maxValue / 2, maxValue].flatMap((value) => [
-    createRule("grid", toY(value)),
-    createLabel(formatCompact(value), PLOT.left - 6, toY(value) + 4, "end"),
-  ]);
+function listPoints(period, getValue) {
+  return period.samples
+    .map((sample) => ({ startMs: sample.time_ms - 1000 * sample.seconds, endMs: sample.time_ms, value: getValue(sample), sample }))
+    .filter((point) => point.value != null);
+}
+
+function createLinearAxis(maxValue) {
+  const end = roundUpAxis(maxValue);
+  return { ticks: [0, end / 2, end], formatTick: formatCompact, toFraction: (value) => value / end };
+}
+
+/** Starts at 10, and ends at a power of ten, so that a spike leaves the other values readable. */
+function createLogarithmicAxis(maxValue, formatTick) {
+  const decadeCount = Math.max(1, Math.ceil(Math.log10(maxValue / 10)));
+  return {
+    ticks: Array.from({ length: decadeCount + 1 }, (_, decade) => 10 ** (decade + 1)),
+    formatTick,
+    toFraction: (value) => Math.log10(Math.max(1, value / 10)) / decadeCount,
+  };
+}
+
+function createValueAxis({ ticks, formatTick }, { toY }) {
+  return ticks.flatMap((value) => [createRule("grid", toY(value)), createLabel(formatTick(value), PLOT.left - 6, toY(value) + 4, "end")]);
 }
 
 function createTimeAxis({ start_ms: startMs, end_ms: endMs }, { toX }) {
@@ -69,9 +92,13 @@ function splitAtGaps(points) {
   return runs;
 }
 
+function formatPoints(run, { toX, toY }) {
+  return `${toX(run[0].startMs)},${toY(run[0].value)} ${run.map((point) => `${toX(point.endMs)},${toY(point.value)}`).join(" ")}`;
+}
+
 function createLine(run, { toX, toY }) {
   const [startX, endX] = [toX(run[0].startMs), toX(run.at(-1).endMs)];
-  const points = `${startX},${toY(run[0].value)} ${run.map((point) => `${toX(point.endMs)},${toY(point.value)}`).join(" ")}`;
+  const points = formatPoints(run, { toX, toY });
   return [
     createSvg("polygon", { class: "area", points: `${startX},${toY(0)} ${points} ${endX},${toY(0)}` }),
     createSvg("polyline", { class: "line", points }),
@@ -83,13 +110,13 @@ function createReference({ value, label }, { toY }) {
 }
 
 /** The style sheet shows the value on hover, so it also survives a refresh. */
-function createHoverTarget({ startMs, endMs, value }, unit, { toX, toY }) {
+function createHoverTarget({ startMs, endMs, value }, description, { toX, toY }) {
   return createSvg(
     "g",
     { class: "point" },
     createSvg("rect", { x: toX(startMs), y: PLOT.top, width: toX(endMs) - toX(startMs), height: PLOT.bottom - PLOT.top }),
     createSvg("circle", { cx: toX(endMs), cy: toY(value), r: 3 }),
-    createLabel(`${formatTime(endMs)} · ${formatCount(value)} ${unit}`, WIDTH, 10, "end"),
+    createLabel(`${formatTime(endMs)} · ${description}`, WIDTH, 10, "end"),
   );
 }
 

@@ -17,6 +17,24 @@ export function createSvg(tag, attributes = {}, ...children) {
   return fillElement(document.createElementNS(SVG_NAMESPACE, tag), attributes, children);
 }
 
+/** Replaces the children, unless that would clear a selection. The style sheet then marks them as paused. */
+export function replaceContent(element, children) {
+  const selection = getSelection();
+  const isSelected = !selection.isCollapsed && selection.getRangeAt(0).intersectsNode(element);
+  element.classList.toggle("paused", isSelected);
+  if (!isSelected && !element.matches(":active")) {
+    element.replaceChildren(...children.filter(Boolean));
+  }
+}
+
+export const createCaption = (text) => createElement("p", { class: "muted" }, text);
+
+/** Returns a table with a row of `headings` above `rows`, which are elements. */
+export function createTable(headings, rows) {
+  const headingRow = createElement("tr", {}, headings.map((heading) => createElement("th", {}, heading)));
+  return createElement("table", {}, headingRow, rows);
+}
+
 /** Returns a large value, followed by its unit or its context. */
 export function createHeadline(value, caption, valueClass = "") {
   return createElement(

@@ -7,6 +7,13 @@ export const formatPercent = (fraction) => `${Math.round(100 * fraction)}%`;
 export const formatTime = (timeMs) => new Date(timeMs).toLocaleTimeString("en-GB");
 export const getChainColor = (chain) => CHAIN_COLORS[chain % CHAIN_COLORS.length];
 
+export function formatDuration(durationMs) {
+  if (durationMs < 1000) {
+    return `${Math.round(durationMs)} ms`;
+  }
+  return durationMs < 600_000 ? `${Number((durationMs / 1000).toFixed(1))} s` : `${formatCount(durationMs / 60_000)} min`;
+}
+
 export function formatBytes(byteCount) {
   const units = ["B", "KiB", "MiB", "GiB", "TiB"];
   const exponent = Math.min(units.length - 1, Math.floor(Math.log2(Math.max(1, byteCount)) / 10));

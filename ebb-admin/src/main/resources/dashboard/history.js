@@ -1,16 +1,16 @@
 // The panels that show a period: a chosen day, or else the last 24 hours.
 
 import { createChart } from "./charts.js";
-import { createDefinitions, createElement, createHeadline } from "./dom.js";
-import { formatBytes, formatCount, formatPercent, formatTime, formatTotal } from "./format.js";
+import { createCaption, createDefinitions, createElement, createHeadline } from "./dom.js";
+import { formatBytes, formatCount, formatDuration, formatPercent, formatTime, formatTotal } from "./format.js";
+import { fetchJson } from "./http.js";
 
 const HOUR_MS = 3_600_000;
 
-const createCaption = (text) => createElement("p", { class: "muted" }, text);
 const isLateWindow = (event) => event.kind === "late";
 
 /** Returns the history of `day`, as YYYY-MM-DD in the browser's time zone, or of the last 24 hours if it is empty. */
-export async function fetchPeriod(day, fetchJson) {
+export async function fetchPeriod(day) {
   // The rest of the dashboard must work while the object store is down.
   const fetchRange = (startMs, endMs) =>
     fetchJson(`history?start_ms=${startMs}&end_ms=${endMs}`).catch((failure) => ({
@@ -36,27 +36,37 @@ export async function fetchPeriod(day, fetchJson) {
 
 export function createInputPanel({ status, period }) {
   return [
-    createHeadline(formatTotal(status, status.input_rate), "records/s now"),
-    createCaption(`${formatCount(status.throttled_batches)} batches throttled`),
+    createHeadline(formatTotal(status, status.diagnosis.admitted_rate), "records/s admitted now"),
+    createCaption(
+      `about ${formatCount(status.diagnosis.offered_rate)} offered (dashed), ${formatCount(status.throttled_batches)} batches throttled`,
+    ),
     createChart({
       title: "Input rate",
-      unit: "records/s",
+      formatValue: (rate) => `${formatCount(rate)} records/s`,
       period,
       getValue: (sample) => (sample.input_records == null ? null : sample.input_records / sample.seconds),
+      comparison: {
+        label: "offered",
+        getValue: (sample) => (sample.offered_records == null ? null : sample.offered_records / sample.seconds),
+      },
       eventKinds: ["deploy", "election", "failure"],
     }),
   ];
 }
 
-export function createLatencyPanel({ status, period, client_latency_p99_ms: p99Ms, latency_limit_ms: limitMs }) {
+export function createLatencyPanel({ status, period, latency_limit_ms: limitMs }) {
+  const { delay_ms: delayMs, oldest_record: oldest } = status.diagnosis;
+  const caption = oldest?.age_ms === delayMs ? "so far, for the oldest waiting record" : "p99 now, with the waits of clients";
+  const lateCount = period.cost ? `late windows: ${formatCount(period.events.filter(isLateWindow).length)}` : "no data";
   return [
-    p99Ms == null
+    delayMs == null
       ? createHeadline("–", status.is_ready ? "no outputs now" : "no data")
-      : createHeadline(formatCount(p99Ms), "ms now, with the waits of clients", p99Ms > limitMs ? "bad" : ""),
-    createCaption(period.cost ? `late windows: ${formatCount(period.events.filter(isLateWindow).length)}` : "no data"),
+      : createHeadline(formatDuration(delayMs), caption, delayMs > limitMs ? "bad" : ""),
+    createCaption(oldest ? `a record waits ${oldest.location}` : lateCount),
     createChart({
-      title: "p99 latency",
-      unit: "ms",
+      title: "Latency",
+      formatValue: formatDuration,
+      isLogarithmic: true,
       period,
       getValue: (sample) => sample.latency_p99_ms,
       eventKinds: ["late", "deploy", "failure"],
@@ -72,7 +82,7 @@ export function createCoresPanel({ status, period }) {
     createCaption("the chart includes the coordinators"),
     createChart({
       title: "Cores",
-      unit: "cores",
+      formatValue: (cores) => `${formatCount(cores)} cores`,
       period,
       getValue: (sample) => sample.cores,
       eventKinds: ["scaling", "failure"],
@@ -105,18 +115,23 @@ export function createCostPanel({ period: { cost } }) {
 export const createEventList = ({ period }) => listEvents(period, (event) => !isLateWindow(event));
 export const createLateWindowList = ({ period }) => listEvents(period, isLateWindow);
 
+/** A late window's description has its diagnosis, then its waits and stalls after semicolons. */
+function createEventRow(event) {
+  const [summary, ...details] = isLateWindow(event) ? event.description.split(/; (?=waits|stalls)/) : [event.description];
+  return createElement(
+    "p",
+    {},
+    createElement("span", { class: "muted" }, formatTime(event.time_ms)),
+    createElement("span", { class: `badge ${event.kind}` }, event.kind),
+    summary,
+    details.map((detail) => createElement("small", {}, detail)),
+  );
+}
+
 function listEvents(period, isListed) {
   const rows = period.events
     .filter(isListed)
     .reverse()
-    .map((event) =>
-      createElement(
-        "p",
-        {},
-        createElement("span", { class: "muted" }, formatTime(event.time_ms)),
-        createElement("span", { class: `badge ${event.kind}` }, event.kind),
-        event.description,
-      ),
-    );
+    .map(createEventRow);
   return rows.length > 0 ? rows : [createCaption(period.cost ? "none" : "no data")];
 }

@@ -1,5 +1,6 @@
-import { createElement } from "./dom.js";
-import { formatBytes, formatTotal } from "./format.js";
+import { createElement, replaceContent } from "./dom.js";
+import { createDeadLetterPanel } from "./errors.js";
+import { formatBytes, formatDuration, formatTotal } from "./format.js";
 import {
   createCoresPanel,
   createCostPanel,
@@ -9,20 +10,22 @@ import {
   createLateWindowList,
   fetchPeriod,
 } from "./history.js";
+import { fetchJson } from "./http.js";
+import { createHotKeyTable } from "./keys.js";
 import { createNodeTable } from "./nodes.js";
 import { createPipelineGraph } from "./pipeline.js";
+import { updateProfileForm } from "./profile.js";
 import { createCounterList, createOutputList, createSourceList } from "./progress.js";
-import { createDeadLetterSummary, createMigrationSummary, createPlanSummary } from "./summaries.js";
+import { createMigrationSummary, createPlanSummary } from "./summaries.js";
 
 const REFRESH_INTERVAL_MS = 2000;
-const REQUEST_TIMEOUT_MS = 8000;
-const HEALTH_CLASSES = { healthy: "good", stopped: "bad", failure: "bad" };
+const HEALTH_CLASSES = { healthy: "good", stopped: "bad", failure: "bad", "sink blocked": "bad", "connector failed": "bad" };
 
 /** The function that creates each element's children from the overview, by the element's id. */
 const PANELS = {
   "pipeline-name": (overview) => [overview.pipeline_name],
   leader: ({ status }) => [
-    `${status.tasks.total} tasks · state ${formatTotal(status, status.state_bytes, formatBytes)} · node-${status.leader_id} leads`,
+    `${status.tasks.total} tasks, ${status.tasks.with_standby} with a standby · state ${formatTotal(status, status.state_bytes, formatBytes)} · node-${status.leader_id} leads`,
   ],
   waits: ({ status, period }) => [...status.waits, period.error].filter(Boolean).map((wait) => createElement("li", {}, wait)),
   input: createInputPanel,
@@ -38,24 +41,28 @@ const PANELS = {
   nodes: createNodeTable,
   plan: createPlanSummary,
   migrations: createMigrationSummary,
-  "dead-letters": createDeadLetterSummary,
+  "hot-keys": createHotKeyTable,
+  "dead-letters": createDeadLetterPanel,
 };
 
 const main = document.querySelector("main");
 const errorNotice = document.getElementById("error");
 const dayInput = document.getElementById("day");
 
+let lastDataTimeMs = null;
+
 const getSelectedDay = () => new URLSearchParams(location.hash.slice(1)).get("day") ?? "";
 
 function showHealth(text, className, reason = "") {
-  document.getElementById("health-reason").textContent = reason;
+  replaceContent(document.getElementById("health-reason"), [reason]);
   Object.assign(document.getElementById("health"), { textContent: text, className: `badge ${className}` });
 }
 
 function showOverview(overview) {
   for (const [id, createChildren] of Object.entries(PANELS)) {
-    document.getElementById(id).replaceChildren(...createChildren(overview));
+    replaceContent(document.getElementById(id), createChildren(overview));
   }
+  updateProfileForm(overview.status);
   const { state, reason } = overview.health;
   showHealth(state, HEALTH_CLASSES[state] ?? "warning", reason);
   document.title = `${overview.pipeline_name} · Ebb`;
@@ -63,31 +70,27 @@ function showOverview(overview) {
   main.hidden = false;
 }
 
-async function fetchJson(path) {
-  // A relative URL would inherit any credentials in the page's URL, which fetch() refuses.
-  const url = new URL(path, location.origin + location.pathname);
-  const response = await fetch(url, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
-  const body = await response.json();
-  if (!response.ok) {
-    throw new Error(body.error);
-  }
-  return body;
+function describeLastData() {
+  return lastDataTimeMs == null
+    ? ""
+    : ` The figures below are from ${new Date(lastDataTimeMs).toLocaleString("en-GB")}, ${formatDuration(Date.now() - lastDataTimeMs)} ago.`;
 }
 
 async function updatePage() {
   try {
     if (!document.hidden) {
       const day = getSelectedDay();
-      const [overview, period] = await Promise.all([fetchJson("overview"), fetchPeriod(day, fetchJson)]);
+      const [overview, period] = await Promise.all([fetchJson("overview"), fetchPeriod(day)]);
       if (day !== getSelectedDay()) {
         return;
       }
       showOverview({ ...overview, period });
+      lastDataTimeMs = Date.now();
       errorNotice.hidden = true;
     }
   } catch (failure) {
     showHealth("unavailable", "bad");
-    errorNotice.textContent = `No current data: ${failure.message}`;
+    replaceContent(errorNotice, [`No current data: ${failure.message}.${describeLastData()}`]);
     errorNotice.hidden = false;
   }
   main.classList.toggle("stale", !errorNotice.hidden);

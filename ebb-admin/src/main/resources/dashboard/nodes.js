@@ -1,4 +1,4 @@
-import { createElement } from "./dom.js";
+import { createElement, createTable } from "./dom.js";
 import { formatPercent, getChainColor } from "./format.js";
 
 const COST_TERMS = [
@@ -17,12 +17,7 @@ const STATE_CLASSES = { active: "good", draining: "warning", unreachable: "warni
 export function createNodeTable({ status, tasks, chains }) {
   const headings = ["Node", "State", "Load by cost term", "", "Tasks"];
   return [
-    createElement(
-      "table",
-      {},
-      createElement("tr", {}, headings.map((heading) => createElement("th", {}, heading))),
-      status.nodes.map((node) => createNodeRow(node, status.plan?.explanation, tasks)),
-    ),
+    createTable(headings, status.nodes.map((node) => createNodeRow(node, status.plan?.explanation, tasks))),
     createLegend([
       ...COST_TERMS.map(({ label, color }) => [createMark("swatch", color), label]),
       ["│ target"],
@@ -30,6 +25,8 @@ export function createNodeTable({ status, tasks, chains }) {
     createLegend([
       ...chains.map((chain, index) => [createMark("task", getChainColor(index)), chain.stage_names[0]]),
       [createMark("task migrating", "currentColor"), "migrating"],
+      [createMark("task recovering", "currentColor"), "recovering"],
+      [createMark("task stopped", "currentColor"), "stopped"],
     ]),
   ];
 }

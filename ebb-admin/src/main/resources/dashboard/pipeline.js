@@ -1,13 +1,30 @@
 import { createElement, createSvg } from "./dom.js";
 import { formatBytes, formatCompact, formatTotal, getChainColor } from "./format.js";
 
-const BOX = { width: 268, height: 112 };
-const GAP = { x: 94, y: 10 };
+const GAP = { x: 78, y: 12 };
+
+/** In pixels. `footer` is the height without stages, and `margins` the width beside a stage's name. */
+const BOX = { minWidth: 236, maxWidth: 420, footer: 80, lineHeight: 20, margins: 80, edgeY: 20 };
+
+const textMeter = Object.assign(new OffscreenCanvas(1, 1).getContext("2d"), { font: "600 13px system-ui, sans-serif" });
+
+/** A stage and its output topic may have the same name, and then have one row. */
+const listStages = (chain) => [...new Set(chain.stage_names)];
+
+/** Returns the width of all boxes, and a function that counts the lines of a stage's name. */
+function measureBoxes(chains) {
+  const measureName = (name) => textMeter.measureText(name).width + 2;
+  const nameWidth = Math.max(0, ...chains.flatMap((chain) => chain.stage_names.map(measureName)));
+  const width = Math.ceil(Math.min(BOX.maxWidth, Math.max(BOX.minWidth, nameWidth + BOX.margins)));
+  // A wrapped line may leave the width of one character unused.
+  const countLines = (name) => (measureName(name) <= width - BOX.margins ? 1 : Math.ceil(measureName(name) / (width - BOX.margins - 14)));
+  return { width, countLines };
+}
 
 export function createPipelineGraph({ status, chains }) {
   const positions = computePositions(chains);
-  const width = Math.max(...positions.map(({ x }) => x)) + BOX.width + 2;
-  const height = Math.max(...positions.map(({ y }) => y)) + BOX.height + 2;
+  const width = Math.max(...positions.map((box) => box.x + box.width)) + 2;
+  const height = Math.max(...positions.map((box) => box.y + box.height)) + 2;
   const maxRate = Math.max(1, ...chains.flatMap((chain) => chain.edges.map((edge) => edge.rate)));
   const edges = chains.flatMap((chain, index) =>
     chain.edges.flatMap((edge) =>
@@ -35,51 +52,64 @@ function computePositions(chains) {
       ...chains.map((chain, index) => (chain.edges.some((edge) => edge.target_chain === target) ? computeColumn(index) + 1 : 0)),
     ));
   chains.forEach((_, index) => computeColumn(index));
-  const usedCells = new Set();
+  const { width, countLines } = measureBoxes(chains);
+  const freeYs = chains.map(() => 2);
   return chains.map((chain, index) => {
     const column = columns[index];
-    let row = 0;
-    while (usedCells.has(`${column},${row}`)) {
-      row++;
-    }
     const endColumn = Math.max(column + 1, ...chain.edges.map((edge) => columns[edge.target_chain]));
-    for (let used = column; used < endColumn; used++) {
-      usedCells.add(`${used},${row}`);
-    }
-    return { x: 2 + column * (BOX.width + GAP.x), y: 2 + row * (BOX.height + GAP.y) };
+    const y = Math.max(...freeYs.slice(column, endColumn));
+    const height = BOX.footer + BOX.lineHeight * listStages(chain).reduce((sum, name) => sum + countLines(name), 0);
+    freeYs.fill(y + 2 * BOX.edgeY, column, endColumn);
+    freeYs[column] = y + height + GAP.y;
+    return { x: 2 + column * (width + GAP.x), y, width, height };
   });
 }
 
-/** Runs straight until the gap before `target`, and curves there. */
+/** Runs straight until the gap before `target`, and curves there. An edge to the next column attaches lower. */
 function createEdge(status, source, target, rate, maxRate) {
-  const [sourceY, targetY] = [source.y + BOX.height / 2, target.y + BOX.height / 2];
-  const middleX = target.x - GAP.x / 2;
-  const path = `M${source.x + BOX.width},${sourceY} H${target.x - GAP.x}
-    C${middleX},${sourceY} ${middleX},${targetY} ${target.x},${targetY}`;
-  const label =
-    sourceY === targetY
-      ? { x: middleX, y: sourceY - 10, "text-anchor": "middle" }
-      : { x: middleX - 10, y: (sourceY + targetY) / 2 + 4, "text-anchor": "end" };
+  const [startX, curveX, middleX] = [source.x + source.width, target.x - GAP.x, target.x - GAP.x / 2];
+  const skipsColumn = curveX > startX;
+  const targetY = target.y + (skipsColumn ? BOX.edgeY : 3.5 * BOX.edgeY);
+  const sourceY = skipsColumn
+    ? source.y + BOX.edgeY
+    : Math.min(Math.max(targetY, source.y + 2 * BOX.edgeY), source.y + source.height - BOX.edgeY / 2);
+  const path = `M${startX},${sourceY} H${curveX} C${middleX},${sourceY} ${middleX},${targetY} ${target.x},${targetY}`;
+  const label = {
+    x: skipsColumn ? (startX + curveX) / 2 : middleX,
+    y: (skipsColumn ? sourceY : (sourceY + targetY) / 2) - 8,
+    "text-anchor": "middle",
+  };
   return [
     createSvg("path", { class: "edge", d: path, "stroke-width": 1.5 + (6 * rate) / maxRate }),
     createSvg("text", label, `${formatTotal(status, rate, formatCompact)}/s`),
   ];
 }
 
-function createChainBox(status, chain, index, { x, y }) {
-  const stages = chain.stage_names.join(" › ");
+/** The bar compares the stage's time with that of the pipeline's costliest stage. */
+function createStageRow(stages, chain, name) {
+  const cores = stages.find((each) => each.chain === chain.stage_names[0] && each.stage === name)?.cores ?? 0;
+  const share = cores / Math.max(0.01, ...stages.map((stage) => stage.cores));
+  return createElement(
+    "p",
+    { class: "stage", style: { "--share": `${100 * share}%` } },
+    createElement("span", {}, name),
+    createElement("span", { class: "count", title: "cores" }, cores.toFixed(2)),
+  );
+}
+
+function createChainBox(status, chain, index, { x, y, width, height }) {
   const isBackpressured = chain.backpressured_tasks > 0;
   const style = {
     "--color": getChainColor(index),
     left: `${x}px`,
     top: `${y}px`,
-    width: `${BOX.width}px`,
-    height: `${BOX.height}px`,
+    width: `${width}px`,
+    height: `${height}px`,
   };
   return createElement(
     "div",
-    { class: isBackpressured ? "chain backpressured" : "chain", style, title: stages },
-    createElement("p", { class: "stages" }, stages),
+    { class: isBackpressured ? "chain backpressured" : "chain", style },
+    createElement("div", { class: "stages" }, listStages(chain).map((name) => createStageRow(status.diagnosis.stages, chain, name))),
     createElement("p", {}, `${formatTotal(status, chain.processed_rate)} records/s, ${formatTotal(status, chain.execution_load, (load) => load.toFixed(2))} cores`),
     createElement(
       "p",

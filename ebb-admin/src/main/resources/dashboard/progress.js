@@ -15,8 +15,16 @@ export function createOutputList({ status }) {
   );
 }
 
+function describeConnector({ state, lag_records: lagRecords, error }) {
+  if (error) {
+    return createElement("span", { class: state === "retrying" ? "warning" : "bad" }, `${state}: ${error}`);
+  }
+  return state === "running" ? `running, ${formatCount(lagRecords)} records behind` : state;
+}
+
 export function createSourceList({ status }) {
   return createRows(status, [
+    ...status.connectors.map((connector) => [`${connector.name} (${connector.type}, ${connector.topic})`, describeConnector(connector)]),
     ...status.sources.map((source) => [
       `${source.name} → ${source.topic}`,
       `${source.state}, ${formatCount(source.lag_records)} records behind`,

@@ -1,5 +1,5 @@
 import { createDefinitions, createElement, createHeadline } from "./dom.js";
-import { formatCount, formatPercent, formatTotal } from "./format.js";
+import { formatCount, formatPercent } from "./format.js";
 
 const MAX_LISTED_MIGRATIONS = 6;
 
@@ -26,14 +26,5 @@ export function createMigrationSummary({ status: { migrations }, tasks }) {
     createHeadline(formatCount(migrations.in_progress), "in progress"),
     createElement("p", { class: "muted" }, history),
     createDefinitions(moves.slice(0, MAX_LISTED_MIGRATIONS)),
-  ];
-}
-
-export function createDeadLetterSummary({ status, chains }) {
-  const failing = chains.filter((chain) => chain.dead_letter_count > 0);
-  const total = failing.reduce((sum, chain) => sum + chain.dead_letter_count, 0);
-  return [
-    createHeadline(formatTotal(status, total), "written to the topic dead-letters", total > 0 ? "bad" : ""),
-    createDefinitions(failing.map((chain) => [chain.stage_names.join(" › "), formatCount(chain.dead_letter_count)])),
   ];
 }

@@ -13,9 +13,9 @@ import java.util.Map;
 public sealed interface AdminMessage {
   Protocol<AdminMessage> PROTOCOL = new Protocol<>("admin", 5, Codecs.ofSealed(AdminMessage.class));
 
-  record GetStatus() implements AdminMessage {}
+  record GetStatus(boolean includesKeys) implements AdminMessage {}
 
-  record GetOverview() implements AdminMessage {}
+  record GetOverview(boolean includesKeys) implements AdminMessage {}
 
   record GetHistory(long startMs, long endMs) implements AdminMessage {}
 

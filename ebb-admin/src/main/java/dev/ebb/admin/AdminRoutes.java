@@ -1,6 +1,7 @@
 package dev.ebb.admin;
 
 import dev.ebb.admin.AdminMessage.Reply;
+import dev.ebb.admin.http.AccessPolicy;
 import dev.ebb.admin.http.HttpException;
 import dev.ebb.admin.http.Json;
 import dev.ebb.admin.http.QueryParameters;
@@ -25,9 +26,11 @@ final class AdminRoutes {
   private static final int MAX_BODY_BYTES = 4096;
 
   private final Function<AdminMessage, Reply> leader;
+  private final AccessPolicy policy;
 
-  AdminRoutes(Function<AdminMessage, Reply> leader) {
+  AdminRoutes(Function<AdminMessage, Reply> leader, AccessPolicy policy) {
     this.leader = leader;
+    this.policy = policy;
   }
 
   List<Route> createRoutes() {
@@ -37,14 +40,18 @@ final class AdminRoutes {
             "GET",
             "/status",
             List.of(Right.MONITOR, Right.ADMINISTER),
-            _ -> relay(new AdminMessage.GetStatus())),
+            request -> relay(new AdminMessage.GetStatus(mayReadKeys(request)))),
         new Route(
             "GET",
             "/capacity/*",
             Right.MONITOR,
             request -> relay(new AdminMessage.EstimateCapacity(parseRate(request.pathSuffix())))),
         createOperatorRoute("/scale", RequestParser::parseScale),
-        new Route("GET", "/overview", Right.MONITOR, _ -> relay(new AdminMessage.GetOverview())),
+        new Route(
+            "GET",
+            "/overview",
+            Right.MONITOR,
+            request -> relay(new AdminMessage.GetOverview(mayReadKeys(request)))),
         new Route("GET", "/history", Right.MONITOR, this::readHistory),
         // The parameters of a deployment may be secrets.
         new Route(
@@ -70,6 +77,11 @@ final class AdminRoutes {
         createOperatorRoute("/resume", RequestParser::parseResume),
         createOperatorRoute("/skip", RequestParser::parseSkip),
         createOperatorRoute("/accept-loss", RequestParser::parseAcceptLoss));
+  }
+
+  /** Keys are users' data, so they need the right that reading state needs. */
+  private boolean mayReadKeys(Request request) {
+    return policy.findUser(request).map(user -> user.rights().contains(Right.CONSUME)).orElse(true);
   }
 
   private Route createOperatorRoute(String path, Function<JsonNode, OperatorRequest> parser) {

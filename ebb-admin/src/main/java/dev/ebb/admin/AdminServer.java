@@ -5,6 +5,7 @@ import dev.ebb.admin.http.HttpServer;
 import dev.ebb.admin.http.Json;
 import dev.ebb.admin.http.Route;
 import dev.ebb.admin.http.Router;
+import dev.ebb.admin.profile.ProfileRoute;
 import dev.ebb.admin.topics.TopicRoutes;
 import dev.ebb.cluster.Address;
 import dev.ebb.cluster.control.CoordinatorList;
@@ -39,12 +40,13 @@ public final class AdminServer implements AutoCloseable {
       AccessPolicy policy) {
     router = new Router(policy);
     leader = request -> LeaderRelay.send(loop, network, coordinators.listContacts(), request);
-    var adminRoutes = new AdminRoutes(leader.andThen(CompletableFuture::join));
+    var adminRoutes = new AdminRoutes(leader.andThen(CompletableFuture::join), policy);
     addRoutes(adminRoutes.createRoutes());
     topicClient = new TopicClient(loop, network, coordinators);
     addRoutes(TopicRoutes.createRoutes(topicClient));
     addRoutes(
         new ConnectorRoutes(adminRoutes::relay, topicClient::getTopic, policy).createRoutes());
+    addRoutes(List.of(new ProfileRoute(loop, network, coordinators).createRoute()));
     server = new HttpServer(address, router, policy.getTls().orElse(null));
     String scheme = policy.getTls().isPresent() ? "https://" : "http://";
     url = URI.create(scheme + new Address(address.host(), server.getPort()));
@@ -58,7 +60,7 @@ public final class AdminServer implements AutoCloseable {
   /** Returns the leader's overview, or nothing if there is no leader. */
   public CompletableFuture<Optional<ClusterOverview>> fetchOverview() {
     return leader
-        .apply(new AdminMessage.GetOverview())
+        .apply(new AdminMessage.GetOverview(/* includesKeys= */ false))
         .thenApply(
             reply ->
                 reply.statusCode() == HttpURLConnection.HTTP_OK
@@ -68,7 +70,8 @@ public final class AdminServer implements AutoCloseable {
 
   /** Returns the leader's status, or nothing if there is no leader. */
   public Optional<ClusterStatus> fetchStatus() {
-    AdminMessage.Reply reply = leader.apply(new AdminMessage.GetStatus()).join();
+    AdminMessage.Reply reply =
+        leader.apply(new AdminMessage.GetStatus(/* includesKeys= */ false)).join();
     return reply.statusCode() == HttpURLConnection.HTTP_OK
         ? Optional.of(Json.MAPPER.readValue(reply.json(), ClusterStatus.class))
         : Optional.empty();

@@ -33,8 +33,8 @@ public final class AdminService {
 
   private void handleRequest(Connection<AdminMessage> connection, AdminMessage request) {
     switch (request) {
-      case AdminMessage.GetStatus _ -> sendStatus(connection);
-      case AdminMessage.GetOverview _ -> sendOverview(connection);
+      case AdminMessage.GetStatus query -> sendStatus(connection, query.includesKeys());
+      case AdminMessage.GetOverview query -> sendOverview(connection, query.includesKeys());
       case AdminMessage.GetHistory query -> sendHistory(connection, query);
       case AdminMessage.GetDeployment _ -> sendDeployment(connection);
       case AdminMessage.EstimateCapacity query -> sendEstimate(connection, query.rate());
@@ -55,9 +55,9 @@ public final class AdminService {
     }
   }
 
-  private void sendStatus(Connection<AdminMessage> connection) {
+  private void sendStatus(Connection<AdminMessage> connection, boolean includesKeys) {
     loop.whenSucceeded(
-        coordinator.getStatus(),
+        coordinator.getStatus(includesKeys),
         status -> {
           connection.send(
               status.isLeader()
@@ -67,9 +67,9 @@ public final class AdminService {
         });
   }
 
-  private void sendOverview(Connection<AdminMessage> connection) {
+  private void sendOverview(Connection<AdminMessage> connection, boolean includesKeys) {
     loop.whenSucceeded(
-        coordinator.getOverview(),
+        coordinator.getOverview(includesKeys),
         overview -> {
           overview.ifPresent(value -> connection.send(Reply.createSuccess(value)));
           connection.close();
@@ -127,7 +127,7 @@ public final class AdminService {
   private void submitRequest(Connection<AdminMessage> connection, OperatorRequest request) {
     loop.whenComplete(
         coordinator.submit(request),
-        _ -> sendStatus(connection),
+        _ -> sendStatus(connection, /* includesKeys= */ false),
         failure -> sendFailure(connection, failure));
   }
 

@@ -57,7 +57,7 @@ class AdminFuzzTest {
     fuzzer.fuzzCodec(
         AdminMessage.PROTOCOL.codec(),
         List.of(
-            new AdminMessage.GetStatus(),
+            new AdminMessage.GetStatus(false),
             new AdminMessage.Submit(new OperatorRequest.Scale(3)),
             new AdminMessage.Submit(
                 new OperatorRequest.ResumeTask("task-0-1", RecoveryOverride.LOSS)),

@@ -6,6 +6,7 @@ import dev.ebb.cli.admin.DeployCommand;
 import dev.ebb.cli.admin.DrainCommand;
 import dev.ebb.cli.admin.HistoryCommand;
 import dev.ebb.cli.admin.PlanCommand;
+import dev.ebb.cli.admin.ProfileCommand;
 import dev.ebb.cli.admin.RecoverCommand;
 import dev.ebb.cli.admin.ResumeCommand;
 import dev.ebb.cli.admin.ScaleCommand;
@@ -54,6 +55,7 @@ public final class Main {
           CredentialsCommand.class,
           StatusCommand.class,
           HistoryCommand.class,
+          ProfileCommand.class,
           DeployCommand.class,
           ProduceCommand.class,
           ConsumeCommand.class,

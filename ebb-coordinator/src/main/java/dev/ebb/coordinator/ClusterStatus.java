@@ -1,6 +1,7 @@
 package dev.ebb.coordinator;
 
 import dev.ebb.cluster.control.TaskProgress;
+import dev.ebb.coordinator.diagnosis.Diagnosis;
 import dev.ebb.coordinator.latency.LateWindow;
 import dev.ebb.planner.Explanation;
 import java.util.List;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param outputs by topic
  * @param watermarksMs by stage
  * @param traffic by the name of a protocol between nodes
+ * @param diagnosis empty unless the leader answers
  * @param waits why tasks, seals, releases or this coordinator's votes are waiting
  */
 public record ClusterStatus(
@@ -49,6 +51,7 @@ public record ClusterStatus(
     Map<String, Output> outputs,
     Map<String, Long> watermarksMs,
     Map<String, Traffic> traffic,
+    Diagnosis diagnosis,
     List<String> waits,
     @Nullable PlanSummary plan) {
 
@@ -76,7 +79,7 @@ public record ClusterStatus(
    *
    * @param workerPid the process that runs user code: a child of {@code pid} on a coordinator
    * @param roles "coordinator", "worker" or both
-   * @param state "standby", "active", "unreachable", "draining", "drained" or "fenced"
+   * @param state "standby", "starting", "active", "unreachable", "draining", "drained" or "fenced"
    * @param load the fraction of the time that the worker's loop was busy
    */
   public record Node(

@@ -14,6 +14,7 @@ import dev.ebb.coordinator.history.HistoryVerifier;
 import dev.ebb.coordinator.history.RecoveryReport;
 import dev.ebb.coordinator.state.ClusterState;
 import dev.ebb.coordinator.timeline.History;
+import dev.ebb.coordinator.timeline.ObservedFailures;
 import dev.ebb.planner.CapacityEstimate;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,6 +43,7 @@ public final class Coordinator implements AutoCloseable {
   private final ControlServer server;
   private final UsageMeter usage;
   private final LeadershipHandover handover;
+  private final ObservedFailures observedFailures;
   private ClusterState state = new ClusterState();
   private Leadership leadership = Leadership.UNKNOWN;
   private @Nullable NodeId previousLeader;
@@ -64,6 +66,7 @@ public final class Coordinator implements AutoCloseable {
     this.server =
         new ControlServer(loop, environment.network(), consensus::getMembers, this::onSubscription);
     this.usage = new UsageMeter(loop);
+    this.observedFailures = new ObservedFailures(loop);
     this.handover = new LeadershipHandover(loop, consensus);
   }
 
@@ -100,7 +103,12 @@ public final class Coordinator implements AutoCloseable {
         () -> Optional.ofNullable(leader == null ? null : state.getDeployment()), loop);
   }
 
+  /** Returns the status without the text of hot keys. */
   public CompletableFuture<ClusterStatus> getStatus() {
+    return getStatus(/* includesKeys= */ false);
+  }
+
+  public CompletableFuture<ClusterStatus> getStatus(boolean includesKeys) {
     return CompletableFuture.supplyAsync(
         () ->
             StatusBuilder.buildStatus(
@@ -108,13 +116,13 @@ public final class Coordinator implements AutoCloseable {
                 usage.getTotals(),
                 leadership.leader(),
                 listWaits(),
-                leader == null ? null : leader.createView()),
+                leader == null ? null : leader.createView(includesKeys)),
         loop);
   }
 
   /** Returns the status with the leader's measurements, or nothing on a follower. */
-  public CompletableFuture<Optional<ClusterOverview>> getOverview() {
-    return getStatus()
+  public CompletableFuture<Optional<ClusterOverview>> getOverview(boolean includesKeys) {
+    return getStatus(includesKeys)
         .thenApplyAsync(
             status ->
                 Optional.ofNullable(leader).map(term -> term.getMonitor().createOverview(status)),
@@ -278,7 +286,10 @@ public final class Coordinator implements AutoCloseable {
               environment, state, proposer, verifier, usage, config, handover, previousLeader);
       leader
           .getMonitor()
-          .recordElection(Objects.requireNonNull(leadership.leader()), previousLeader);
+          .recordElection(
+              Objects.requireNonNull(leadership.leader()),
+              previousLeader,
+              observedFailures.takeFailures());
       server.startServing(leader.getSessions());
     }
   }
@@ -325,6 +336,8 @@ public final class Coordinator implements AutoCloseable {
       usage.update(state, leader != null);
       if (leader != null) {
         leader.onApplied(commands, changes);
+      } else {
+        observedFailures.recordChanges(commands, changes.members());
       }
       if (verifier != null && (leader == null || !changes.isEmpty())) {
         verifier.updateStore();

@@ -1,13 +1,14 @@
 package dev.ebb.coordinator;
 
 import dev.ebb.cluster.NodeId;
+import dev.ebb.coordinator.diagnosis.Diagnosis;
 import java.util.List;
 import java.util.Optional;
 
 /**
  * The cluster's most serious problem.
  *
- * @param state "stopped", "sink blocked", "connector failed", "failure", "recovering",
+ * @param state "stopped", "sink blocked", "connector failed", "hot key", "failure", "recovering",
  *     "overloaded", "late", "source stopped", "waiting", "degraded" or "healthy"
  */
 public record Health(String state, String reason) {
@@ -37,6 +38,10 @@ public record Health(String state, String reason) {
         return new Health("connector failed", connector.name() + ": " + connector.error());
       }
     }
+    String keyLimit = status.diagnosis().keyLimit();
+    if (keyLimit != null) {
+      return new Health("hot key", keyLimit);
+    }
     if (symptoms.recentFailure.isPresent()) {
       return new Health(
           "failure",
@@ -62,6 +67,12 @@ public record Health(String state, String reason) {
 
   private static Optional<Health> findLateOutputs(
       ClusterStatus status, Symptoms symptoms, long nowMs) {
+    Diagnosis.WaitingRecord oldest = status.diagnosis().oldestRecord();
+    if (oldest != null) {
+      return Optional.of(
+          new Health(
+              "late", "a record has waited for " + oldest.ageMs() + " ms " + oldest.location()));
+    }
     return status.lateWindows().reversed().stream()
         .filter(window -> nowMs - window.endTimeMs() < LATE_WINDOW_LIFETIME_MS)
         .map(window -> "p99 " + window.latencyP99Ms() + " ms, cause " + window.cause())

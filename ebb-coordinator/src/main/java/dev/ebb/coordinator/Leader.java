@@ -213,7 +213,7 @@ final class Leader implements Sessions.WorkerListener, AutoCloseable {
     }
   }
 
-  StatusBuilder.LeaderView createView() {
+  StatusBuilder.LeaderView createView(boolean includesKeys) {
     var waits = new ArrayList<String>();
     recovery.findStartupWait(createPolicy().minWorkers()).ifPresent(waits::add);
     waits.addAll(metadataRecovery.describeWaits());
@@ -233,6 +233,8 @@ final class Leader implements Sessions.WorkerListener, AutoCloseable {
         waits,
         monitor.listLateWindows(),
         connectors.listConnectors(),
+        monitor.createDiagnosis(includesKeys),
+        monitor::isStarting,
         plan);
   }
 

@@ -5,6 +5,7 @@ import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.control.BilledUsage;
 import dev.ebb.cluster.control.Counters;
+import dev.ebb.cluster.control.ErrorTypes;
 import dev.ebb.cluster.control.Route;
 import dev.ebb.cluster.control.TaskReport;
 import dev.ebb.cluster.control.TaskReport.Phase;
@@ -14,22 +15,28 @@ import dev.ebb.cluster.io.MonitoredObjectStore;
 import dev.ebb.cluster.metadata.Command;
 import dev.ebb.cluster.metadata.Deployment;
 import dev.ebb.cluster.metadata.Deployment.ChainDescriptor;
+import dev.ebb.cluster.metadata.Member;
+import dev.ebb.coordinator.diagnosis.Diagnosis;
+import dev.ebb.coordinator.diagnosis.Diagnostician;
 import dev.ebb.coordinator.latency.LateWindow;
 import dev.ebb.coordinator.latency.LateWindows;
 import dev.ebb.coordinator.state.ClusterState;
 import dev.ebb.coordinator.timeline.Event;
 import dev.ebb.coordinator.timeline.EventRecorder;
 import dev.ebb.coordinator.timeline.History;
+import dev.ebb.coordinator.timeline.ObservedFailures;
 import dev.ebb.coordinator.timeline.Timeline;
 import dev.ebb.planner.Plan;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -52,6 +59,11 @@ final class Monitor {
   private final Timeline timeline;
   private final EventRecorder events;
   private final Sampler sampler;
+  private final Diagnostician diagnostician;
+
+  /** The nodes that were allocated again under the id of a fenced member, and have not joined. */
+  private final Set<NodeId> startingNodes = new HashSet<>();
+
   private final Map<TaskId, List<Counters.Count>> countsByTask = new TreeMap<>();
 
   /** Kept while a task has no report, so that a chain's count does not fall in a migration. */
@@ -77,12 +89,25 @@ final class Monitor {
     objectStore = new MonitoredObjectStore(environment.objectStore());
     timeline = new Timeline(loop, objectStore);
     events = new EventRecorder(loop, state, timeline, fencingReasons);
-    sampler = new Sampler(loop, state.getMembership(), reports, config.minWorkers());
+    sampler = new Sampler(loop, state.getMembership(), config.minWorkers());
+    diagnostician = new Diagnostician(latencyLimit);
     lateWindows = new LateWindows(latencyLimit, loop.getWallTimeMs());
   }
 
   List<LateWindow> listLateWindows() {
     return lateWindows.listWindows();
+  }
+
+  Diagnosis createDiagnosis(boolean includesKeys) {
+    return diagnostician.createDiagnosis(
+        Objects.requireNonNull(state.getDeployment()).chains(),
+        sumCounters(),
+        includesKeys,
+        loop.getWallTimeMs());
+  }
+
+  boolean isStarting(NodeId node) {
+    return startingNodes.contains(node) && state.getMembership().getAllocatedNodes().contains(node);
   }
 
   /** The history is written even while the workers are idle, so it notices every outage. */
@@ -94,9 +119,20 @@ final class Monitor {
   /** Follows an applied entry. */
   void recordChanges(List<Command> commands, ClusterState.Changes changes) {
     events.recordChanges(commands, changes.members()).forEach(this::recordFailure);
+    for (Member member : changes.members()) {
+      startingNodes.remove(member.getNodeId());
+      if (member.status() == Member.Status.FENCED) {
+        diagnostician.removeWorker(member.getNodeId(), loop.getWallTimeMs());
+      }
+    }
     for (Command command : commands) {
       if (command instanceof Command.TransferTask transfer) {
         reports.recordMigration(transfer.task(), transfer.target());
+      } else if (command instanceof Command.AllocateWorker(NodeId node)) {
+        Member member = state.getMembership().getMember(node);
+        if (member != null && member.status() == Member.Status.FENCED) {
+          startingNodes.add(node);
+        }
       }
     }
   }
@@ -123,6 +159,7 @@ final class Monitor {
   void recordReport(NodeId node, WorkerReport report, BilledUsage usage) {
     sampler.addReport(node, report, usage);
     lateWindows.addReport(node, report);
+    diagnostician.addReport(node, report, loop.getWallTimeMs());
     for (TaskReport task : report.tasks()) {
       inputRecords += task.ingressRecords();
       events.recordTask(task);
@@ -146,11 +183,20 @@ final class Monitor {
         .advanceTime(loop.getWallTimeMs())
         .ifPresent(window -> timeline.addEvent(Event.LATE, window.describeDiagnosis()));
     events.recordPlan(plan);
-    timeline.addSample(sampler.takeSample(plan));
+    long nowMs = loop.getWallTimeMs();
+    timeline.addSample(
+        sampler.takeSample(
+            plan,
+            diagnostician.estimateOfferedRate(nowMs),
+            diagnostician.computeDelayMs(nowMs),
+            diagnostician.findOldestRecord(nowMs).isPresent()));
   }
 
-  void recordElection(NodeId leader, @Nullable NodeId previousLeader) {
-    events.recordElection(leader, previousLeader);
+  void recordElection(
+      NodeId leader,
+      @Nullable NodeId previousLeader,
+      List<ObservedFailures.Failure> observedFailures) {
+    events.recordElection(leader, previousLeader, observedFailures);
   }
 
   CompletableFuture<History> readHistory(long startMs, long endMs) {
@@ -180,7 +226,9 @@ final class Monitor {
             .mapToObj(chain -> summarizeChain(chain, chains.get(chain), routes))
             .toList(),
         routes.stream().map(this::summarizeTask).toList(),
-        sumCounters().listCounts());
+        sumCounters().listCounts().stream()
+            .filter(count -> ErrorTypes.findErrorType(count).isEmpty())
+            .toList());
   }
 
   Counters sumCounters() {

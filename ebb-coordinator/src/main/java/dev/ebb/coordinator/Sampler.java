@@ -8,7 +8,9 @@ import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.metadata.Member;
 import dev.ebb.coordinator.state.Membership;
 import dev.ebb.coordinator.timeline.Sample;
+import dev.ebb.planner.Explanation;
 import dev.ebb.planner.Plan;
+import java.time.Duration;
 import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.Map;
@@ -19,21 +21,24 @@ import org.jspecify.annotations.Nullable;
 
 /** Adds up the reports and the allocations of one interval, for the history. */
 final class Sampler {
+  /** After a backlog, the planner's rate and costs still include it for about this long. */
+  private static final long BACKLOG_MEMORY_NANOS = Duration.ofSeconds(30).toNanos();
+
   private final EventLoop loop;
   private final Membership membership;
-  private final Reports reports;
   private final int minWorkers;
   private final Map<NodeId, Integer> coreCounts = new HashMap<>();
   private @Nullable Long inputRecords;
   private BilledUsage usage = BilledUsage.ZERO;
   private long startNanos;
+  private long backlogEndNanos;
 
-  Sampler(EventLoop loop, Membership membership, Reports reports, int minWorkers) {
+  Sampler(EventLoop loop, Membership membership, int minWorkers) {
     this.loop = loop;
     this.membership = membership;
-    this.reports = reports;
     this.minWorkers = minWorkers;
     startNanos = loop.getNanoTime();
+    backlogEndNanos = startNanos;
   }
 
   void addReport(NodeId worker, WorkerReport report, BilledUsage workerUsage) {
@@ -44,7 +49,11 @@ final class Sampler {
     usage = usage.add(workerUsage);
   }
 
-  Sample takeSample(Plan plan) {
+  Sample takeSample(Plan plan, double offeredRate, @Nullable Long delayMs, boolean hasBacklog) {
+    long nowNanos = loop.getNanoTime();
+    if (hasBacklog) {
+      backlogEndNanos = nowNanos + BACKLOG_MEMORY_NANOS;
+    }
     Set<NodeId> workers = membership.getAllocatedNodes();
     // A worker that is starting has not reported its cores yet.
     double coresPerWorker =
@@ -55,11 +64,10 @@ final class Sampler {
             .average()
             .orElse(1);
     long coordinatorCount = countCoordinators(member -> !workers.contains(member.getNodeId()));
-    int requiredCount = plan.explanation() == null ? 0 : plan.explanation().requiredWorkerCount();
+    int requiredCount = countRequiredWorkers(plan.explanation(), offeredRate, nowNanos);
     long unreleasableCount = countCoordinators(member -> workers.contains(member.getNodeId()));
     long neededCount =
         Math.clamp(Math.max(minWorkers, requiredCount), unreleasableCount, workers.size());
-    long nowNanos = loop.getNanoTime();
     var sample =
         new Sample(
             loop.getWallTimeMs(),
@@ -67,12 +75,26 @@ final class Sampler {
             inputRecords,
             coresPerWorker * workers.size() + coordinatorCount,
             computeNeededCores(neededCount, coresPerWorker),
-            WorkerReport.computeLatencyP99Ms(reports.getWorkerReports()),
-            usage);
+            delayMs == null ? null : Math.clamp(delayMs, 0, Integer.MAX_VALUE),
+            usage,
+            Math.round(offeredRate * (nowNanos - startNanos) / 1e9));
     startNanos = nowNanos;
     inputRecords = null;
     usage = BilledUsage.ZERO;
     return sample;
+  }
+
+  /** A static cluster is sized for the offered rate, and not for the catch-up after a backlog. */
+  private int countRequiredWorkers(
+      @Nullable Explanation explanation, double offeredRate, long nowNanos) {
+    if (explanation == null) {
+      return 0;
+    }
+    boolean isCatchingUp =
+        backlogEndNanos - nowNanos > 0 && explanation.plannedRate() > offeredRate;
+    return isCatchingUp
+        ? (int) (explanation.requiredWorkerCount() * offeredRate / explanation.plannedRate())
+        : explanation.requiredWorkerCount();
   }
 
   /**

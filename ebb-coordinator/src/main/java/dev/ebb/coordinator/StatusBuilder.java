@@ -10,6 +10,7 @@ import dev.ebb.cluster.metadata.Command.RecordUsage;
 import dev.ebb.cluster.metadata.Deployment;
 import dev.ebb.cluster.metadata.Member;
 import dev.ebb.cluster.metadata.NodeDescriptor;
+import dev.ebb.coordinator.diagnosis.Diagnosis;
 import dev.ebb.coordinator.latency.LateWindow;
 import dev.ebb.coordinator.state.ClusterState;
 import dev.ebb.coordinator.state.DeploymentState;
@@ -50,6 +51,8 @@ final class StatusBuilder {
       List<String> waits,
       List<LateWindow> lateWindows,
       List<ConnectorStatus> connectors,
+      Diagnosis diagnosis,
+      Predicate<NodeId> isStarting,
       Plan plan) {}
 
   private StatusBuilder(ClusterState state, @Nullable NodeId leader, @Nullable LeaderView view) {
@@ -108,9 +111,10 @@ final class StatusBuilder {
         progressSummary.getOutputs(),
         progressSummary.getWatermarksMs(),
         reports.summarizeTraffic(),
+        view == null ? Diagnosis.EMPTY : view.diagnosis(),
         // A follower's waits decide its readiness, so they must concern only itself.
         view == null ? consensusWaits : waits.stream().limit(MAX_WAIT_COUNT).toList(),
-        view == null ? null : summarizePlan(view.plan()));
+        view == null ? null : summarizePlan(view.plan(), view.diagnosis()));
   }
 
   private ClusterStatus.Pipeline summarizePipeline() {
@@ -201,6 +205,9 @@ final class StatusBuilder {
       }
       waits.add("a drain waits: " + blocker.get());
     }
+    if (view != null && view.isStarting().test(member.getNodeId())) {
+      return "starting";
+    }
     if (view != null
         && member.status() == Member.Status.ACTIVE
         && !view.isConnected().test(member.getIncarnation())) {
@@ -214,10 +221,10 @@ final class StatusBuilder {
     return recordCount * 1e9 / Math.max(1, report.intervalNanos());
   }
 
-  private static ClusterStatus.PlanSummary summarizePlan(Plan plan) {
+  private static ClusterStatus.PlanSummary summarizePlan(Plan plan, Diagnosis diagnosis) {
     return new ClusterStatus.PlanSummary(
         plan.workerCount(),
-        plan.reason(),
+        Objects.requireNonNullElse(diagnosis.keyLimit(), plan.reason()),
         plan.flushInterval().toNanos() / 1e6,
         plan.explanation());
   }

@@ -39,7 +39,10 @@ class TotalsAfterElectionTest {
 
     cluster.waitForStatus(10, status -> status.tasks().hasCompleteTotals());
     ClusterOverview overview =
-        cluster.simulation.await(cluster.getCoordinator(1).getOverview()).orElseThrow();
+        cluster
+            .simulation
+            .await(cluster.getCoordinator(1).getOverview(/* includesKeys= */ false))
+            .orElseThrow();
     assertThat(overview.chains().getFirst().deadLetterCount()).isEqualTo(TestCluster.TASK_COUNT);
   }
 

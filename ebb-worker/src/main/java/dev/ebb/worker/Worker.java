@@ -38,6 +38,7 @@ import dev.ebb.worker.standby.Standbys;
 import dev.ebb.worker.task.BufferLimits;
 import dev.ebb.worker.task.GroupCommit;
 import dev.ebb.worker.task.ParallelExecutor;
+import dev.ebb.worker.task.RunningTasks;
 import dev.ebb.worker.task.TableFlusher;
 import dev.ebb.worker.task.Task;
 import dev.ebb.worker.task.TaskScheduler;
@@ -90,6 +91,7 @@ public final class Worker implements AutoCloseable {
   private final WorkerTopicService topicService;
   private final Rollout rollout;
   private final Watchdog watchdog;
+  private final CallSampler callSampler;
   private final Cancellable reporting;
   private final IsolationDetector isolation;
   private final Cancellable isolationCheck;
@@ -159,8 +161,9 @@ public final class Worker implements AutoCloseable {
     reporting = new AlignedTimer(loop, REPORT_INTERVAL, this::publishReport);
     rollout = new Rollout(services, table, topicService::updateTopics, this::close);
     rollout.followDeployment();
-    watchdog =
-        new Watchdog(environment, control, taskServices.scheduler().getCores().getRunningTasks());
+    RunningTasks runningTasks = taskServices.scheduler().getCores().getRunningTasks();
+    watchdog = new Watchdog(environment, control, runningTasks);
+    callSampler = new CallSampler(environment.systemLoop(), runningTasks);
     startTicksUnlessStandby();
     control.addListener(new ControlListener());
     control.getDeployment().listTasks().forEach(table::reconcile);
@@ -191,6 +194,7 @@ public final class Worker implements AutoCloseable {
     reporting.cancel();
     isolationCheck.cancel();
     watchdog.close();
+    callSampler.close();
     rollout.close();
     topicService.close();
     readBarrier.close();
@@ -324,6 +328,7 @@ public final class Worker implements AutoCloseable {
         .map(description -> new Problem(Problem.Resource.OBJECT_STORE, description))
         .ifPresent(control::reportProblem);
     services.background().setWorkerLoad(report.getTotalLoad());
+    callSampler.observeLoad(report);
     standbys.observeLoad(report);
     migrations.observeLoad(report);
   }

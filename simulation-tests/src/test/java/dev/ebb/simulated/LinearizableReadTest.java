@@ -122,7 +122,7 @@ class LinearizableReadTest {
 
   private Map<String, Long> sumCountersByStage() {
     return simulation
-        .await(cluster.getLeader().getCoordinator().getOverview())
+        .await(cluster.getLeader().getCoordinator().getOverview(/* includesKeys= */ false))
         .orElseThrow()
         .counters()
         .stream()

@@ -99,7 +99,7 @@ class TableLoadTest extends RestoreFixture {
     assertThat(
             cluster
                 .getSimulation()
-                .await(cluster.getLeader().getCoordinator().getOverview())
+                .await(cluster.getLeader().getCoordinator().getOverview(/* includesKeys= */ false))
                 .orElseThrow()
                 .counters())
         .containsExactly(new Counters.Count("count", "updates", 30));

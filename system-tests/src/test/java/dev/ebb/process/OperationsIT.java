@@ -21,6 +21,11 @@ import tools.jackson.databind.json.JsonMapper;
 class OperationsIT {
   private static final String MARKUP = "<img src=x onerror=alert(1)>";
 
+  private static final String HOT_KEY =
+      "{\"chain\":\"c\",\"key\":\""
+          + MARKUP
+          + "\",\"rate\":1,\"cores\":1,\"record_share\":1,\"time_share\":1}";
+
   @TempDir private static Path directory;
   private static ReleasedCluster cluster;
 
@@ -126,6 +131,14 @@ class OperationsIT {
   }
 
   @Test
+  void profilesTheWorkerProcessOfACoordinator() throws Exception {
+    assertThat(
+            cluster.runCommand(
+                "bin/ebb", "profile", "--node=1", "--duration=1s", "--url=" + cluster.getUrl(2)))
+        .contains("node-1, 1 s: ", "wrote the flame graph");
+  }
+
+  @Test
   void explainsThePlanByStageNames() throws Exception {
     int leader = findLeader();
     cluster.waitForText(leader, "/status", "at the target load of");
@@ -148,13 +161,14 @@ class OperationsIT {
         cluster
             .fetchText(1, "/overview")
             .replaceAll("(\"(pipeline_name|reason|name)\":\"|\"stage_names\":\\[\")", "$1" + MARKUP)
-            .replaceAll("\"waits\":\\[[^]]*]", "\"waits\":[\"" + MARKUP + "\"]");
+            .replaceAll("\"waits\":\\[[^]]*]", "\"waits\":[\"" + MARKUP + "\"]")
+            .replaceAll("\"hot_keys\":\\[[^]]*]", "\"hot_keys\":[" + HOT_KEY + "]");
     HttpServer proxy = startProxy(overview);
     try {
       String page =
           Browser.renderPage(directory, "http://127.0.0.1:" + proxy.getAddress().getPort());
       assertThat(page.replaceAll(" title=\"[^\"]*\"", ""))
-          .contains("<li>&lt;img src=x", "class=\"stages\">&lt;img src=x")
+          .contains("<li>&lt;img src=x", "<span>&lt;img src=x", "<code>&lt;img src=x")
           .doesNotContain("<img src=\"x\"", "No current data");
     } finally {
       proxy.stop(0);

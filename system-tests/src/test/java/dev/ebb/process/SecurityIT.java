@@ -2,6 +2,7 @@ package dev.ebb.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import dev.ebb.benchmarks.cluster.CpuSet;
 import dev.ebb.benchmarks.cluster.Credentials;
@@ -257,6 +258,8 @@ class SecurityIT {
     "POST, /idle-inputs, admin",
     "POST, /replays, admin",
     "POST, /drain, admin",
+    "POST, /profile, admin",
+    "GET, /dead-letter-examples, consumer",
     "GET, /backup/cluster, admin",
     "POST, /backup/steps, admin"
   })
@@ -282,6 +285,34 @@ class SecurityIT {
     assertThat(renderDashboard("producer"))
         .contains("lacks the monitor right")
         .doesNotContain("node-1");
+  }
+
+  @Test
+  void showsHotKeysOnlyWithTheRightToReadState() throws Exception {
+    String position =
+        "{\"truck\":1234567,\"seq\":1,\"ts\":1,\"lat\":0,\"lon\":0,\"speed\":0,\"waypoint\":0}";
+    try (var producer =
+        new KafkaProducer<>(
+            readSettings(credentials, "producer"),
+            new StringSerializer(),
+            new StringSerializer())) {
+      await()
+          .atMost(TIMEOUT)
+          .untilAsserted(
+              () -> {
+                producer.send(new ProducerRecord<>("telemetry", "1234567", position)).get();
+                assertThat(sendHttp("admin", "/status", null).body())
+                    .contains("\"key\":\"1234567\"");
+              });
+    }
+
+    assertThat(sendHttp("monitor", "/status", null).body())
+        .contains("\"key\":null")
+        .doesNotContain("\"1234567\"");
+    assertThat(sendHttp("monitor", "/overview", null).body()).doesNotContain("\"1234567\"");
+    assertThat(sendHttp("admin", "/metrics", null).body())
+        .contains("ebb_hottest_key_cores")
+        .doesNotContain("\"1234567\"");
   }
 
   @Test

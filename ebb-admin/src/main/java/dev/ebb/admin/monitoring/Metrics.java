@@ -46,6 +46,7 @@ final class Metrics {
     addConnectors(text, overview.status().connectors());
     addOutputs(text, overview.status().outputs());
     addStages(text, overview);
+    DiagnosisMetrics.addDiagnosis(text, overview.status());
   }
 
   private static void addSources(PrometheusText text, List<ClusterStatus.Source> sources) {

@@ -62,6 +62,7 @@ public final class TopicRoutes {
     var ingress = new IngressRoutes(client);
     var sources = new SourceRoute(client);
     var deadLetters = new DeadLetterRoutes(client);
+    var examples = new DeadLetterExamples(client);
     var reads = new ReadRoute(client);
     var backups = new BackupRoutes(client);
     return List.of(
@@ -80,6 +81,11 @@ public final class TopicRoutes {
             Right.ADMINISTER,
             deadLetters::discardDeadLetters),
         createRoute("POST", DeadLetterRoutes.STATES_PATH, Right.CONSUME, deadLetters::readStates),
+        createRoute(
+            "GET",
+            DeadLetterExamples.PATH,
+            Right.CONSUME,
+            _ -> Response.createJson(examples.findExamples())),
         createRoute("POST", "/reads/*", Right.CONSUME, reads::readRecords),
         createRoute("GET", "/topics", Right.MONITOR, _ -> topics.listTopics()),
         createRoute("POST", "/topic-settings/*", Right.ADMINISTER, topics::configureTopic),

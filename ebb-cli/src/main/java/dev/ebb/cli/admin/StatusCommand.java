@@ -1,10 +1,12 @@
 package dev.ebb.cli.admin;
 
 import dev.ebb.admin.http.Json;
+import dev.ebb.admin.topics.DeadLetterExamples;
 import dev.ebb.cli.client.AdminClient;
 import dev.ebb.cli.client.UrlOption;
 import dev.ebb.coordinator.ClusterStatus;
 import dev.ebb.coordinator.ConnectorStatus;
+import dev.ebb.coordinator.diagnosis.Diagnosis;
 import dev.ebb.coordinator.latency.LateWindow;
 import java.io.IOException;
 import java.time.Instant;
@@ -33,6 +35,8 @@ public final class StatusCommand implements Callable<Integer> {
         System.out.println(Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(status));
       } else {
         printSummary(status);
+        System.out.print(
+            DiagnosisFormatter.formatCauses(status.diagnosis(), fetchExamples(client, status)));
         printNodes(status.nodes());
         status.lateWindows().forEach(StatusCommand::printLateWindow);
         status.waits().forEach(wait -> System.out.println("waiting: " + wait));
@@ -64,14 +68,11 @@ public final class StatusCommand implements Callable<Integer> {
         status.fixedWorkerCount() == null ? "" : " (fixed at " + status.fixedWorkerCount() + ")",
         status.workerSeconds());
     System.out.printf(
-        "input       %s, %,d throttled batches%n",
-        formatTotal(status, Math.round(status.inputRate()), "records/s"),
+        "input       %s admitted, about %,.0f offered, %,d throttled batches%n",
+        formatTotal(status, Math.round(status.diagnosis().admittedRate()), "records/s"),
+        status.diagnosis().offeredRate(),
         status.throttledBatches());
-    System.out.printf(
-        "latency     %s%n",
-        status.latencyP99Ms() == null
-            ? "no recent outputs"
-            : "p99 " + status.latencyP99Ms() + " ms");
+    System.out.printf("latency     %s%n", describeDelay(status.diagnosis()));
     System.out.printf(
         "tasks       %d running, %d migrating, %d recovering, %d unassigned, %d stopped%n",
         tasks.running(),
@@ -112,6 +113,33 @@ public final class StatusCommand implements Callable<Integer> {
     if (status.plan() != null) {
       System.out.printf(
           "plan        %d workers: %s%n", status.plan().workerCount(), status.plan().reason());
+    }
+  }
+
+  private static String describeDelay(Diagnosis diagnosis) {
+    Diagnosis.WaitingRecord oldest = diagnosis.oldestRecord();
+    if (diagnosis.delayMs() == null) {
+      return "no recent outputs";
+    }
+    return oldest == null
+        ? "p99 " + diagnosis.delayMs() + " ms"
+        : "%,d ms; a record has waited for %,d ms %s"
+            .formatted(diagnosis.delayMs(), oldest.ageMs(), oldest.location());
+  }
+
+  /** The status must not depend on the right to consume, or on the topic's tasks. */
+  private static List<DeadLetterExamples.Example> fetchExamples(
+      AdminClient client, ClusterStatus status) throws InterruptedException {
+    if (status.diagnosis().deadLetterGroups().isEmpty() || !status.isReady()) {
+      return List.of();
+    }
+    try {
+      return Json.MAPPER
+          .treeToValue(client.getJson(DeadLetterExamples.PATH), DeadLetterExamples.Page.class)
+          .examples();
+    } catch (IOException failure) {
+      System.out.println("  no examples: " + failure.getMessage());
+      return List.of();
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.ebb.cli.deadletter;
 
 import dev.ebb.admin.http.Json;
+import dev.ebb.admin.topics.DeadLetter;
 import dev.ebb.admin.topics.DeadLetterRoutes;
 import dev.ebb.admin.topics.ReadRoute;
 import dev.ebb.api.Message;

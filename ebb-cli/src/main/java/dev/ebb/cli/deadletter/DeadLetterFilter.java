@@ -1,5 +1,6 @@
 package dev.ebb.cli.deadletter;
 
+import dev.ebb.admin.topics.DeadLetter;
 import dev.ebb.cluster.system.ConfigurationException;
 import java.util.HashSet;
 import java.util.Set;

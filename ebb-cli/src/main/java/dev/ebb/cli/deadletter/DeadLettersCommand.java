@@ -1,6 +1,7 @@
 package dev.ebb.cli.deadletter;
 
 import dev.ebb.admin.http.Json;
+import dev.ebb.admin.topics.DeadLetter;
 import dev.ebb.cli.client.RetryingClient;
 import dev.ebb.cli.client.UrlOption;
 import dev.ebb.runtime.operator.DeadLetterState;

@@ -70,7 +70,7 @@ final class NodeMonitor implements Observable {
     Coordinator started = coordinator;
     return started == null
         ? CompletableFuture.completedFuture(Optional.empty())
-        : started.getOverview();
+        : started.getOverview(/* includesKeys= */ false);
   }
 
   private CompletableFuture<Optional<String>> findMembershipProblem() {

@@ -1,5 +1,6 @@
 package dev.ebb.cli.node;
 
+import dev.ebb.admin.profile.ProfileService;
 import dev.ebb.cli.options.Failures;
 import dev.ebb.cli.options.TaskOptions;
 import dev.ebb.cli.warmup.WarmUpRun;
@@ -73,6 +74,8 @@ final class WorkerRole {
     // A killed process leaves its connectors' key stores behind.
     connectorDirectory = Files.createDirectories(options.dataDirectory.resolve("connectors"));
     FileOperations.deleteRecursively(connectorDirectory);
+    var _ =
+        ProfileService.listen(systemLoop, network, options.dataDirectory.resolve("profile.jfr"));
     this.topicClient = topicClient;
     this.options = options;
     boolean isSingleMachine = network.getAddress().isLoopback();

@@ -8,6 +8,7 @@ import com.sun.net.httpserver.HttpServer;
 import dev.ebb.admin.http.Json;
 import dev.ebb.cli.MockHttpServers;
 import dev.ebb.coordinator.ClusterStatus;
+import dev.ebb.coordinator.diagnosis.Diagnosis;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -148,6 +149,7 @@ class ElectionRetryTest {
             Map.of(),
             Map.of(),
             Map.of(),
+            Diagnosis.EMPTY,
             List.of(),
             null));
   }

@@ -2,6 +2,7 @@ package dev.ebb.cli.deadletter;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ebb.admin.topics.DeadLetter;
 import dev.ebb.api.Message;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.gateway.Limits;

@@ -8,14 +8,16 @@ import java.util.Map;
  * What a worker has traced since its previous report.
  *
  * @param traces a weighted sample of the traces that ended here, in which slow ones are frequent
- * @param busiestStage the stage that ran for longest, or an empty string
+ * @param stageNanos the execution time, by chain number and stage name
  * @param commitMsByReplica the mean time of a commit, divided among the replicas that came last
+ * @param tasks only those with a long delay or with hot keys
  */
 public record TraceReport(
     List<Trace> traces,
     Map<Stall, Long> stallsMs,
-    String busiestStage,
-    long busiestStageMs,
-    Map<NodeId, Long> commitMsByReplica) {
-  public static final TraceReport EMPTY = new TraceReport(List.of(), Map.of(), "", 0, Map.of());
+    Map<Integer, Map<String, Long>> stageNanos,
+    Map<NodeId, Long> commitMsByReplica,
+    List<TaskDiagnostics> tasks) {
+  public static final TraceReport EMPTY =
+      new TraceReport(List.of(), Map.of(), Map.of(), Map.of(), List.of());
 }

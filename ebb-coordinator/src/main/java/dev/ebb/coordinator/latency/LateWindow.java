@@ -3,6 +3,7 @@ package dev.ebb.coordinator.latency;
 import dev.ebb.cluster.trace.Stall;
 import dev.ebb.cluster.trace.WaitKind;
 import java.util.Map;
+import java.util.stream.Collectors;
 
 /**
  * Ten seconds in which the outputs' p99 latency exceeded the limit.
@@ -25,7 +26,24 @@ public record LateWindow(
     Map<String, Long> stallsMs) {
   /** Returns one line with everything but the time. */
   public String describeDiagnosis() {
-    return "p99 %d ms: %s on node-%d, cause %s; waits in ms %s; stalls in ms %s"
-        .formatted(latencyP99Ms, longestWait, node, cause, waitsMs, stallsMs);
+    return "p99 %d ms: %s on node-%d, cause %s%s%s"
+        .formatted(
+            latencyP99Ms,
+            longestWait,
+            node,
+            cause,
+            describeTimes("waits", waitsMs),
+            describeTimes("stalls", stallsMs));
+  }
+
+  /** Lists the positive times, the longest first. */
+  private static String describeTimes(String label, Map<String, Long> timesMs) {
+    String times =
+        timesMs.entrySet().stream()
+            .filter(entry -> entry.getValue() > 0)
+            .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
+            .map(entry -> entry.getKey().replace('_', ' ') + " " + entry.getValue() + " ms")
+            .collect(Collectors.joining(", "));
+    return times.isEmpty() ? "" : "; " + label + ": " + times;
   }
 }

@@ -38,10 +38,16 @@ final class NodeStalls {
                 stallsMs
                     .computeIfAbsent(stall, _ -> new LongSummaryStatistics())
                     .accept(durationMs));
-    if (traces.busiestStageMs() > busiestStageMs.getMax()) {
-      busiestStage = traces.busiestStage();
+    Map.Entry<String, Long> stage =
+        traces.stageNanos().values().stream()
+            .flatMap(chain -> chain.entrySet().stream())
+            .max(Map.Entry.comparingByValue())
+            .orElse(Map.entry("", 0L));
+    long stageMs = stage.getValue() / 1_000_000;
+    if (stageMs > busiestStageMs.getMax()) {
+      busiestStage = stage.getKey();
     }
-    busiestStageMs.accept(traces.busiestStageMs());
+    busiestStageMs.accept(stageMs);
     for (int pauseMs : report.migrationPausesMs()) {
       migrationPauseMs = Math.max(migrationPauseMs, pauseMs);
     }

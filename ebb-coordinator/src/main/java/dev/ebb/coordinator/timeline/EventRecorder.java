@@ -28,6 +28,9 @@ public final class EventRecorder {
   /** A failover is shorter than a dashboard's refresh interval, so its cause counts for longer. */
   private static final Duration FAILURE_LIFETIME = Duration.ofMinutes(1);
 
+  /** A follower applies a command within this time of its leader. */
+  private static final long MAX_APPLY_DELAY_MS = 5000;
+
   private final EventLoop loop;
   private final ClusterState state;
   private final Timeline timeline;
@@ -70,9 +73,15 @@ public final class EventRecorder {
         .filter(_ -> loop.getNanoTime() - failureNanos < FAILURE_LIFETIME.toNanos());
   }
 
-  public void recordElection(NodeId leader, @Nullable NodeId previousLeader) {
+  /** {@code observedFailures} precede the election. After a start they are from an old log. */
+  public void recordElection(
+      NodeId leader,
+      @Nullable NodeId previousLeader,
+      List<ObservedFailures.Failure> observedFailures) {
     if (previousLeader == null) {
       members.values().forEach(member -> unconfirmedMembers.add(member.getIncarnation()));
+    } else {
+      observedFailures.forEach(this::adoptFailure);
     }
     timeline.addEvent(
         Event.ELECTION,
@@ -113,7 +122,8 @@ public final class EventRecorder {
       }
       Incarnation subject = previous.getIncarnation();
       if (previous.isRunning() && state.getMembership().isFenced(subject)) {
-        Optional<String> cause = findFailureCause(subject, member, commands);
+        Optional<String> cause =
+            findFailureCause(subject, member, commands, fencingReasons.apply(subject));
         if (cause.isPresent()) {
           failedMembers.add(subject);
           failedNodes.add(subject.node());
@@ -126,6 +136,27 @@ public final class EventRecorder {
     }
     recordDeploy();
     return failedMembers;
+  }
+
+  /** Adds a failure of the previous term to the history, unless its leader has stored it. */
+  private void adoptFailure(ObservedFailures.Failure failure) {
+    Event event = failure.event();
+    if (state.getMembership().getActiveWorker(failure.node()) == null) {
+      failedNodes.add(failure.node());
+    }
+    Predicate<Event> isSameFailure =
+        stored ->
+            stored.kind().equals(Event.FAILURE)
+                && stored.description().startsWith(failure.node() + " ");
+    loop.whenComplete(
+        timeline.readHistory(
+            event.timeMs() - MAX_APPLY_DELAY_MS, event.timeMs() + MAX_APPLY_DELAY_MS),
+        history -> {
+          if (history.events().stream().noneMatch(isSameFailure)) {
+            timeline.addEvent(event);
+          }
+        },
+        _ -> timeline.addEvent(event));
   }
 
   private void recordDeploy() {
@@ -179,8 +210,8 @@ public final class EventRecorder {
   }
 
   /** Returns nothing if {@code fenced} has left on request. */
-  private Optional<String> findFailureCause(
-      Incarnation fenced, Member current, List<Command> commands) {
+  static Optional<String> findFailureCause(
+      Incarnation fenced, Member current, List<Command> commands, Optional<String> fencingReason) {
     for (Command command : commands) {
       if (command.equals(new Command.ReleaseWorker(fenced.node()))
           || command.equals(new Command.DrainMember(fenced, /* isStopping= */ true))) {
@@ -192,7 +223,7 @@ public final class EventRecorder {
     }
     return Optional.of(
         current.getIncarnation().equals(fenced)
-            ? "was fenced" + fencingReasons.apply(fenced).map(": "::concat).orElse("")
+            ? "was fenced" + fencingReason.map(": "::concat).orElse("")
             : "restarted without a drain");
   }
 

@@ -1,5 +1,7 @@
 package dev.ebb.coordinator.timeline;
 
+import dev.ebb.api.compat.Revision;
+import dev.ebb.api.compat.Since;
 import dev.ebb.cluster.control.BilledUsage;
 import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -10,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param inputRecords null if no worker has reported
  * @param cores the mean of those allocated, with one for each coordinator that is no worker
  * @param neededCores the most that the load needed at any moment
- * @param latencyP99Ms the maximum of its seconds, or null without outputs
+ * @param latencyP99Ms the highest delay of its seconds, or null without outputs or waiting records
+ * @param offeredRecords the estimate of those that producers created
  */
 public record Sample(
     long timeMs,
@@ -19,7 +22,8 @@ public record Sample(
     double cores,
     double neededCores,
     @Nullable Integer latencyP99Ms,
-    BilledUsage usage) {
+    BilledUsage usage,
+    @Since(Revision.V4) @Nullable Long offeredRecords) {
   Sample mergeWith(Sample later) {
     double totalSeconds = seconds + later.seconds;
     return new Sample(
@@ -29,7 +33,8 @@ public record Sample(
         (cores * seconds + later.cores * later.seconds) / totalSeconds,
         Math.max(neededCores, later.neededCores),
         mergeValues(latencyP99Ms, later.latencyP99Ms, Math::max),
-        usage.add(later.usage));
+        usage.add(later.usage),
+        mergeValues(offeredRecords, later.offeredRecords, Long::sum));
   }
 
   private static <T> @Nullable T mergeValues(

@@ -56,7 +56,11 @@ public final class Timeline {
 
   /** Records an event, which the next {@link #addSample} stores. */
   public void addEvent(String kind, String description) {
-    openPage().addEvent(new Event(loop.getWallTimeMs(), kind, description));
+    addEvent(new Event(loop.getWallTimeMs(), kind, description));
+  }
+
+  void addEvent(Event event) {
+    openPage().addEvent(event);
     nextWriteNanos = loop.getNanoTime();
   }
 

@@ -131,11 +131,15 @@ class LateWindowsTest {
   private void reportTrace(long weight, Span span) {
     addReport(
         HEALTHY,
-        new TraceReport(List.of(new Trace(weight, 0, List.of(span))), Map.of(), "", 0, Map.of()));
+        new TraceReport(
+            List.of(new Trace(weight, 0, List.of(span))), Map.of(), Map.of(), Map.of(), List.of()));
   }
 
   private void reportStalls(Map<Stall, Long> stallsMs) {
-    addReport(FAULTY, new TraceReport(List.of(), stallsMs, "parse", 100, Map.of()));
+    addReport(
+        FAULTY,
+        new TraceReport(
+            List.of(), stallsMs, Map.of(0, Map.of("parse", 100_000_000L)), Map.of(), List.of()));
   }
 
   private void addReport(NodeId node, TraceReport traces) {

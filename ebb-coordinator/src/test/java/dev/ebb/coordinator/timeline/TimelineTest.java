@@ -51,7 +51,8 @@ class TimelineTest {
               cores,
               neededCores,
               null,
-              new BilledUsage(1, 2, 3, 4)));
+              new BilledUsage(1, 2, 3, 4),
+              null));
       simulation.runFor(Duration.ofHours(1));
     }
   }

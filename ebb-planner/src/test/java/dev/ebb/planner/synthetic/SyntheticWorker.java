@@ -195,7 +195,7 @@ public final class SyntheticWorker {
         List.of(),
         List.of(),
         taskReports,
-        new TraceReport(listTraces(conditions), Map.of(), "", 0, Map.of()));
+        new TraceReport(listTraces(conditions), Map.of(), Map.of(), Map.of(), List.of()));
   }
 
   /** Returns the fraction of all outputs that this worker delays beyond {@code limitSeconds}. */

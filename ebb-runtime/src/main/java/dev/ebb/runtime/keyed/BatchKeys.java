@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The keys of the records that are passing through a chain, of which one is current. Records refer
@@ -83,6 +84,12 @@ public final class BatchKeys {
 
   public Object get(int index) {
     return keys[index];
+  }
+
+  /** Like {@link #get} for another thread, which may get null or the key of another batch. */
+  public @Nullable Object peekKey(int index) {
+    Object[] current = keys;
+    return index >= 0 && index < current.length ? current[index] : null;
   }
 
   /** Makes a key current. */
@@ -181,7 +188,7 @@ public final class BatchKeys {
     return rows;
   }
 
-  int size() {
+  public int size() {
     return size;
   }
 

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param keyText the start of the key's text form, or null if the call has no key
  */
 public record Call(String stageName, @Nullable String keyText, long position) {
-  private static final int MAX_KEY_LENGTH = 200;
+  static final int MAX_KEY_LENGTH = 200;
 
   /** Describes the call of {@code site} on the {@code record} at {@code recordPosition}. */
   static Call create(

@@ -41,6 +41,7 @@ public final class CallGuard {
   private final List<FailedRecord> recordsToSkip = new ArrayList<>();
   private final List<FailedRecord> recordsSkippedInBlock = new ArrayList<>();
   private final List<SkippedCall> skippedCalls = new ArrayList<>();
+  private final KeySamples keySamples = new KeySamples();
   private @Nullable CallSite site;
   private long blockCount;
   private long searchedBlockCount;
@@ -116,6 +117,20 @@ public final class CallGuard {
   /** Returns the decisions of the latest block. */
   public List<SkippedCall> listSkippedCalls() {
     return List.copyOf(skippedCalls);
+  }
+
+  public KeySamples getKeySamples() {
+    return keySamples;
+  }
+
+  /** Samples the key of the call in progress, if it has one. Any thread may call it. */
+  public void sampleCall() {
+    if (site instanceof Operator operator) {
+      Object key = operator.chain.peekKey(operator.getKeyIndex());
+      if (key != null) {
+        keySamples.addTimeSample(key);
+      }
+    }
   }
 
   /** See {@link CallSite#describeCall}. */

@@ -253,6 +253,11 @@ final class ChainContext {
     return keyIndex == BatchKeys.NO_KEY ? null : getKeys().get(keyIndex);
   }
 
+  /** See {@link BatchKeys#peekKey}. */
+  @Nullable Object peekKey(int keyIndex) {
+    return keys == null ? null : keys.peekKey(keyIndex);
+  }
+
   /** Returns the text form of a key of this chain, or a description if that fails. */
   @Nullable String formatKey(@Nullable Object key) {
     return key == null
@@ -302,6 +307,9 @@ final class ChainContext {
 
   void clearKeys() {
     if (keys != null) {
+      if (!isSpeculative) {
+        guard.getKeySamples().sampleBatch(keys);
+      }
       keys.clear();
     }
   }

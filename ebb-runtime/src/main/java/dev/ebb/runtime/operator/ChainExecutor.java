@@ -277,6 +277,7 @@ public final class ChainExecutor {
       for (Operator operator : operators) {
         operator.collectCounts(counters::addCount);
       }
+      chain.deadLetters.collectCounts(counters::addCount);
       if (chain.expiry != null) {
         chain.expiry.finishBlock();
       }
@@ -538,6 +539,11 @@ public final class ChainExecutor {
     return counters.listTotals();
   }
 
+  /** Returns the start of the text form of a key of this chain. */
+  public String describeKey(Object key) {
+    return UserCode.truncateText(Objects.requireNonNull(chain.formatKey(key)), Call.MAX_KEY_LENGTH);
+  }
+
   public List<TaskProgress.Source> describeSources(long nowMs) {
     return chain.sources == null ? List.of() : chain.sources.describeProgress(nowMs);
   }
@@ -577,6 +583,7 @@ public final class ChainExecutor {
       }
       for (Operator operator : operators) {
         if (operator.getWakeupTimeMs() <= dueMs && operator.fireTimers(shouldYield)) {
+          stageObserver.accept(operator.stage.name());
           return true;
         }
       }
@@ -593,6 +600,7 @@ public final class ChainExecutor {
   private boolean fireTimers(BooleanSupplier shouldYield) {
     for (Operator operator : operators) {
       if (operator.continueTimers(shouldYield)) {
+        stageObserver.accept(operator.stage.name());
         return true;
       }
     }

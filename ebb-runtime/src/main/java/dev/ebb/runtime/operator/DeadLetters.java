@@ -8,12 +8,17 @@ import dev.ebb.api.codec.SelfDescribingCodec;
 import dev.ebb.api.codec.UnsupportedTypeException;
 import dev.ebb.api.compat.LegacyForm;
 import dev.ebb.api.compat.ReplayRules;
+import dev.ebb.cluster.control.Counters;
+import dev.ebb.cluster.control.ErrorTypes;
 import dev.ebb.runtime.graph.Edge;
 import dev.ebb.runtime.keyed.UnreadableKey;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.StringJoiner;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +40,7 @@ final class DeadLetters {
   record EncodedRecord(Edge edge, @Nullable Bytes key, Schema schema, Bytes value) {}
 
   private final ChainContext chain;
+  private final Map<Counters.Key, Long> countsByError = new LinkedHashMap<>();
   private int countInBlock;
   private int lowestIndexInBlock;
 
@@ -45,6 +51,14 @@ final class DeadLetters {
   void beginBlock() {
     lowestIndexInBlock = 0;
     countInBlock = 0;
+  }
+
+  /** Passes on the counts, by stage and error type, since the previous call. */
+  void collectCounts(Consumer<Counters.Count> target) {
+    if (!countsByError.isEmpty()) {
+      countsByError.forEach((key, count) -> target.accept(key.withValue(count)));
+      countsByError.clear();
+    }
   }
 
   /** Writes a record that failed on {@code edge} or in its target, so that it can be replayed. */
@@ -157,6 +171,8 @@ final class DeadLetters {
       Throwable cause,
       Supplier<@Nullable RedriveHeader> headerFactory) {
     Throwable failure = UserCode.copyFailure(cause);
+    countsByError.merge(
+        new Counters.Key(stageName, ErrorTypes.getCounterName(failure.toString())), 1L, Long::sum);
     Message whole =
         UserCode.tryCall(() -> describeFailure(stageName, original, failure)).orElse(null);
     if (whole != null) {

@@ -108,6 +108,11 @@ final class ExecutorBinding {
         executor == null ? null : executor.findLoadingTables());
   }
 
+  /** Returns null if there is no executor. */
+  @Nullable String describeKey(Object key) {
+    return executor == null ? null : executor.describeKey(key);
+  }
+
   List<CombineBuffer> takeSnapshot() {
     return executor == null ? combineBuffers : executor.takeSnapshot();
   }

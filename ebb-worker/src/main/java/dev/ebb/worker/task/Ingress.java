@@ -69,6 +69,7 @@ final class Ingress {
   private long admittedRecords;
   private long latestTimestampMs;
   private int earlyRoundCount;
+  private boolean hasThrottled;
 
   Ingress(
       Task task,
@@ -175,6 +176,17 @@ final class Ingress {
     return count;
   }
 
+  /** Returns whether a producer has been held back since the last call, or still is. */
+  boolean takeThrottlingFlag() {
+    Request oldest =
+        !inTransit.isEmpty()
+            ? inTransit.getFirst().request
+            : !unprocessed.isEmpty() ? unprocessed.getFirst().request : waiting.peekFirst();
+    boolean isThrottling = hasThrottled || (oldest != null && isDelayed(oldest));
+    hasThrottled = false;
+    return isThrottling;
+  }
+
   /** Returns the latest timestamp of the records admitted since the last call, or 0. */
   long takeLatestTimestampMs() {
     long timestampMs = latestTimestampMs;
@@ -257,6 +269,9 @@ final class Ingress {
   private void answer(Request request, ProduceResult result) {
     if (getAgeNanos(request) > THROTTLING_DELAY_NANOS) {
       services.metrics().addThrottledBatch();
+    }
+    if (isDelayed(request) || result instanceof ProduceResult.Refused) {
+      hasThrottled = true;
     }
     if (isDelayed(request)) {
       recordDelay(request);

@@ -31,6 +31,16 @@ public final class RunningTasks {
     return null;
   }
 
+  /** Samples the call on each core. */
+  public void sampleCalls() {
+    for (int coreIndex = 0; coreIndex < turnsByCore.length(); coreIndex++) {
+      Turn turn = turnsByCore.getAcquire(coreIndex);
+      if (turn != null) {
+        turn.guard.sampleCall();
+      }
+    }
+  }
+
   /** Returns the argument for {@link #endTurn}, since a task can change its core in a turn. */
   int beginTurn(TaskExecution task) {
     turnsByCore.setRelease(

@@ -400,9 +400,11 @@ public final class Task {
 
   /** Returns the measurements since the last call. */
   public TaskReport takeReport() {
-    tracer.publishTimes();
     long processedRecords = execution.takeRecordCount();
     long executionNanos = execution.getExecutionNanos();
+    tracer.addKeySamples(callGuard.getKeySamples(), binding::describeKey);
+    tracer.publishMeasurements(
+        executionNanos - reportedExecutionNanos, ingress.takeThrottlingFlag());
     var report =
         new TaskReport(
             id,

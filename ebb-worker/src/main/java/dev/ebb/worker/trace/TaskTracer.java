@@ -3,14 +3,20 @@ package dev.ebb.worker.trace;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.io.EventLoop;
+import dev.ebb.cluster.trace.TaskDiagnostics;
 import dev.ebb.cluster.trace.Trace;
 import dev.ebb.cluster.trace.WaitKind;
+import dev.ebb.runtime.operator.KeySamples;
 import dev.ebb.worker.format.Input;
 import dev.ebb.worker.topic.TimestampRange;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * task works in order, so the input waits for whatever the task does until its block is processed.
  */
 public final class TaskTracer {
+  /** An input of this age is on time under any usual limit, so it is not worth a report. */
+  private static final long MIN_REPORTED_AGE_MS = 250;
+
   /** A trace, and the task's totals at its admission. */
   private record Admission(Trace trace, long executionNanos, long stateReadMs) {}
 
@@ -37,6 +46,8 @@ public final class TaskTracer {
   private final Tracer tracer;
   private final EventLoop loop;
   private final NodeId self;
+  private final TaskId task;
+  private final HotKeyTracker hotKeys;
   private final RandomGenerator random;
   private final ArrayDeque<UnprocessedBlock> unprocessedBlocks = new ArrayDeque<>();
   private final Map<Long, Trace> unloggedTraces = new HashMap<>();
@@ -53,6 +64,8 @@ public final class TaskTracer {
     this.tracer = tracer;
     this.loop = loop;
     this.self = self;
+    this.task = task;
+    hotKeys = new HotKeyTracker(loop.getNanoTime());
     random = new SplittableRandom(task.hashCode());
   }
 
@@ -126,11 +139,41 @@ public final class TaskTracer {
     return trace == null ? null : tracer.appendCommit(trace);
   }
 
-  /** Adds the times of the stages and the state reads since the last call to the worker's. */
-  public void publishTimes() {
-    tracer.addTaskTimes(stageNanos, updateStateReadMs() - reportedStateReadMs);
+  /** Takes the keys in {@code samples}, except those for which {@code formatter} returns null. */
+  public void addKeySamples(KeySamples samples, Function<Object, @Nullable String> formatter) {
+    samples.drain(
+        sample ->
+            Optional.ofNullable(formatter.apply(sample.key()))
+                .ifPresent(key -> hotKeys.addRecords(key, sample.weight())),
+        key -> Optional.ofNullable(formatter.apply(key)).ifPresent(hotKeys::addTimeSample));
+  }
+
+  /** Adds what the task has measured since the last call to the worker's next report. */
+  public void publishMeasurements(long addedExecutionNanos, boolean isThrottling) {
+    List<TaskDiagnostics.KeyLoad> keys =
+        hotKeys.advanceTime(loop.getNanoTime(), addedExecutionNanos);
+    long ageMs = computeOldestInputAgeMs();
+    if (isThrottling || ageMs >= MIN_REPORTED_AGE_MS || !keys.isEmpty()) {
+      tracer.addDiagnostics(new TaskDiagnostics(task, ageMs, isThrottling, keys));
+    }
+    tracer.addTaskTimes(task.chain(), stageNanos, updateStateReadMs() - reportedStateReadMs);
     reportedStateReadMs = stateReadMs;
     stageNanos.clear();
+  }
+
+  private long computeOldestInputAgeMs() {
+    var traces = new ArrayList<Trace>(loggedTraces.values());
+    traces.addAll(unloggedTraces.values());
+    UnprocessedBlock block = unprocessedBlocks.peekFirst();
+    Admission admission = block == null ? null : block.admissions.getItem();
+    if (admission != null) {
+      traces.add(admission.trace);
+    }
+    long ageMs = 0;
+    for (Trace trace : traces) {
+      ageMs = Math.max(ageMs, loop.getWallTimeMs() - trace.endTimeMs() + trace.getDurationMs());
+    }
+    return ageMs;
   }
 
   private void offerTrace(long blockNumber, long weight, Supplier<Trace> trace) {

@@ -1,9 +1,11 @@
 package dev.ebb.worker.trace;
 
+import dev.ebb.api.Pipeline;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.trace.Stall;
+import dev.ebb.cluster.trace.TaskDiagnostics;
 import dev.ebb.cluster.trace.Trace;
 import dev.ebb.cluster.trace.TraceReport;
 import dev.ebb.cluster.trace.WaitKind;
@@ -31,7 +33,8 @@ public final class Tracer {
   private final ProducerDelays producerDelays = new ProducerDelays();
   private final Map<String, UnfetchedTraces> unfetchedByTopic = new HashMap<>();
   private final List<Trace> finishedTraces = new ArrayList<>();
-  private final Map<String, Long> stageNanos = new HashMap<>();
+  private Map<Integer, Map<String, Long>> stageNanos = new TreeMap<>();
+  private final List<TaskDiagnostics> diagnostics = new ArrayList<>();
   private Map<NodeId, Long> commitMsByReplica = new TreeMap<>();
   private long commitCount;
   private long maxStateReadMs;
@@ -69,6 +72,9 @@ public final class Tracer {
 
   /** Reports that a consumer has fetched the records before {@code endOffset}. */
   public void onFetch(String topic, TaskId task, long endOffset) {
+    if (topic.equals(Pipeline.DEAD_LETTER_TOPIC)) {
+      return; // An operator reads it now and then, which is no consumer's delay.
+    }
     long nowMs = loop.getWallTimeMs();
     unfetchedByTopic
         .computeIfAbsent(topic, _ -> new UnfetchedTraces())
@@ -84,19 +90,14 @@ public final class Tracer {
     var stallsMs = new EnumMap<Stall, Long>(Stall.class);
     stallsMs.putAll(processStalls.get());
     stallsMs.put(Stall.COLD_STATE, maxStateReadMs);
-    Map.Entry<String, Long> busiestStage =
-        stageNanos.entrySet().stream().max(Map.Entry.comparingByValue()).orElse(Map.entry("", 0L));
     commitMsByReplica.replaceAll((_, totalMs) -> totalMs / commitCount);
     var report =
         new TraceReport(
-            sampleTraces(),
-            stallsMs,
-            busiestStage.getKey(),
-            busiestStage.getValue() / 1_000_000,
-            commitMsByReplica);
+            sampleTraces(), stallsMs, stageNanos, commitMsByReplica, List.copyOf(diagnostics));
     unfetchedByTopic.values().removeIf(unfetched -> unfetched.removeExpired(loop.getWallTimeMs()));
     finishedTraces.clear();
-    stageNanos.clear();
+    stageNanos = new TreeMap<>();
+    diagnostics.clear();
     commitMsByReplica = new TreeMap<>();
     commitCount = 0;
     maxStateReadMs = 0;
@@ -122,8 +123,13 @@ public final class Tracer {
     return committed;
   }
 
-  void addTaskTimes(Map<String, Long> taskStageNanos, long stateReadMs) {
-    taskStageNanos.forEach((stage, nanos) -> stageNanos.merge(stage, nanos, Long::sum));
+  void addDiagnostics(TaskDiagnostics task) {
+    diagnostics.add(task);
+  }
+
+  void addTaskTimes(int chain, Map<String, Long> taskStageNanos, long stateReadMs) {
+    Map<String, Long> chainNanos = stageNanos.computeIfAbsent(chain, _ -> new TreeMap<>());
+    taskStageNanos.forEach((stage, nanos) -> chainNanos.merge(stage, nanos, Long::sum));
     maxStateReadMs = Math.max(maxStateReadMs, stateReadMs);
   }
 

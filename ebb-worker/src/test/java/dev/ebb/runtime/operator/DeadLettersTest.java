@@ -15,6 +15,7 @@ import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.api.state.ValueState;
+import dev.ebb.cluster.control.ErrorTypes;
 import org.junit.jupiter.api.Test;
 
 /** A failed record becomes one storable dead letter, whatever it and its exception do. */
@@ -48,6 +49,25 @@ class DeadLettersTest {
 
   private final Pipeline pipeline = new Pipeline();
   private final Stream<String> words = SingleTask.readWords(pipeline);
+
+  @Test
+  void countsDeadLettersByStageAndErrorType() {
+    failOnBadWord(new IllegalStateException("a user's data"));
+    var task = new SingleTask(pipeline);
+
+    task.runWords(1, "bad", "good", "bad");
+    task.runWords(2, "bad");
+
+    assertThat(task.executor.listCounts())
+        .map(
+            count ->
+                count.stage()
+                    + " "
+                    + ErrorTypes.findErrorType(count).orElseThrow()
+                    + " "
+                    + count.value())
+        .containsExactly("results java.lang.IllegalStateException 3");
+  }
 
   @Test
   void truncatesAnOversizedError() {

@@ -92,9 +92,54 @@ class HealthTest {
         .startsWith("failover");
   }
 
+  @Test
+  void recordsAFailureOnceIfItsLeaderFailsRightAfterIt() {
+    SimulatedNode worker = activateWorker();
+    SimulatedNode leader = cluster.getLeader();
+    worker.stop(Machine::crash);
+    cluster.waitUntil(
+        "the worker is fenced",
+        () -> cluster.readMetadata().getMembership().getActiveWorker(worker.getId()) == null);
+    simulation.getObjectStore().setAvailable(false);
+    simulation.runFor(Duration.ofMillis(400));
+    leader.stop(Machine::crash);
+    simulation.getObjectStore().setAvailable(true);
+    simulation.runFor(Duration.ofSeconds(20));
+
+    assertThat(listFailedNodes())
+        .containsExactly(worker.getId().toString(), leader.getId().toString());
+  }
+
+  @Test
+  void repeatsNoStoredFailureAfterAnElection() {
+    SimulatedNode worker = activateWorker();
+    worker.stop(Machine::crash);
+    simulation.runFor(Duration.ofSeconds(10));
+    SimulatedNode leader = cluster.getLeader();
+    leader.stop(Machine::crash);
+    simulation.runFor(Duration.ofSeconds(20));
+
+    assertThat(listFailedNodes())
+        .containsExactly(worker.getId().toString(), leader.getId().toString());
+  }
+
+  /** Returns an active worker that is no coordinator. */
+  private SimulatedNode activateWorker() {
+    cluster.scale(4);
+    simulation.runFor(Duration.ofSeconds(20));
+    return cluster.listNodes(node -> !node.isCoordinator()).getFirst();
+  }
+
+  private List<String> listFailedNodes() {
+    return readEvents().stream()
+        .filter(event -> event.kind().equals("failure"))
+        .map(event -> event.description().split(" ", 2)[0])
+        .toList();
+  }
+
   private Health getHealth() {
     return simulation
-        .await(cluster.getLeader().getCoordinator().getOverview())
+        .await(cluster.getLeader().getCoordinator().getOverview(/* includesKeys= */ false))
         .orElseThrow()
         .health();
   }

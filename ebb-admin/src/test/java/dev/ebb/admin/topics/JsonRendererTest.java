@@ -1,4 +1,4 @@
-package dev.ebb.cli.deadletter;
+package dev.ebb.admin.topics;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

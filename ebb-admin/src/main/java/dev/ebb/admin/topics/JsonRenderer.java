@@ -1,4 +1,4 @@
-package dev.ebb.cli.deadletter;
+package dev.ebb.admin.topics;
 
 import dev.ebb.admin.http.Json;
 import dev.ebb.api.codec.Bytes;

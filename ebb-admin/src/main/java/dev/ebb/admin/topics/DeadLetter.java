@@ -1,4 +1,4 @@
-package dev.ebb.cli.deadletter;
+package dev.ebb.admin.topics;
 
 import dev.ebb.api.Message;
 import dev.ebb.api.codec.Bytes;
@@ -13,9 +13,9 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** A record of the dead-letter topic. */
-record DeadLetter(int partition, long offset, Message message) {
+public record DeadLetter(int partition, long offset, Message message) {
   /** What {@code ebb dead-letters} prints. */
-  record View(
+  public record View(
       String id,
       String time,
       String stage,
@@ -26,16 +26,16 @@ record DeadLetter(int partition, long offset, Message message) {
       boolean replayable,
       String state) {}
 
-  String getId() {
+  public String getId() {
     return partition + ":" + offset;
   }
 
-  boolean isReplayable() {
+  public boolean isReplayable() {
     return RedriveHeader.find(message).isPresent();
   }
 
   /** Returns what a replay sends, or nothing if no stage can take the record. */
-  Optional<Message> createReplay(@Nullable Integer stateChoice) {
+  public Optional<Message> createReplay(@Nullable Integer stateChoice) {
     return RedriveHeader.find(message)
         .map(
             header ->
@@ -45,7 +45,7 @@ record DeadLetter(int partition, long offset, Message message) {
   /**
    * Returns the last header {@code name}, since the record's own come first, or an empty string.
    */
-  String getHeader(String name) {
+  public String getHeader(String name) {
     return message.headers().reversed().stream()
         .filter(header -> header.name().equals(name))
         .findFirst()
@@ -54,7 +54,7 @@ record DeadLetter(int partition, long offset, Message message) {
         .orElse("");
   }
 
-  View createView(DeadLetterState state) {
+  public View createView(DeadLetterState state) {
     return new View(
         getId(),
         Instant.ofEpochMilli(message.timestampMs()).toString(),

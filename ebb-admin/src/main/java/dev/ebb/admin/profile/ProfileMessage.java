@@ -1,0 +1,17 @@
+package dev.ebb.admin.profile;
+
+import dev.ebb.api.codec.Codecs;
+import dev.ebb.cluster.io.Protocol;
+import java.util.List;
+
+/** What an HTTP port and a worker say to each other: one request per connection. */
+sealed interface ProfileMessage {
+  Protocol<ProfileMessage> PROTOCOL =
+      new Protocol<>("profile", 1, Codecs.ofSealed(ProfileMessage.class));
+
+  record Request(int seconds) implements ProfileMessage {}
+
+  record Samples(List<StackSample> samples) implements ProfileMessage {}
+
+  record Failure(String reason) implements ProfileMessage {}
+}

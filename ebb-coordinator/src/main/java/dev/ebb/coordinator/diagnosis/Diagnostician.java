@@ -1,0 +1,186 @@
+package dev.ebb.coordinator.diagnosis;
+
+import dev.ebb.cluster.NodeId;
+import dev.ebb.cluster.TaskId;
+import dev.ebb.cluster.control.Counters;
+import dev.ebb.cluster.control.ErrorTypes;
+import dev.ebb.cluster.control.TaskReport;
+import dev.ebb.cluster.control.WorkerReport;
+import dev.ebb.cluster.metadata.Deployment.ChainDescriptor;
+import dev.ebb.cluster.trace.TaskDiagnostics;
+import dev.ebb.coordinator.diagnosis.Diagnosis.DeadLetterGroup;
+import dev.ebb.coordinator.diagnosis.Diagnosis.HotKey;
+import dev.ebb.coordinator.diagnosis.Diagnosis.StageLoad;
+import dev.ebb.coordinator.diagnosis.Diagnosis.WaitingRecord;
+import dev.ebb.coordinator.latency.LateWindows;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps what one leader needs of the reports for a {@link Diagnosis}. */
+public final class Diagnostician {
+  private static final long REPORT_LIFETIME_MS = 5000;
+
+  private final long latencyLimitMs;
+  private final Map<NodeId, RecentReports> reportsByNode = new TreeMap<>();
+  private final Map<TaskId, InputProgress> progressByTask = new TreeMap<>();
+
+  public Diagnostician(Duration latencyLimit) {
+    latencyLimitMs = latencyLimit.toMillis();
+  }
+
+  public void addReport(NodeId node, WorkerReport report, long nowMs) {
+    reportsByNode.computeIfAbsent(node, _ -> new RecentReports()).addReport(report, nowMs);
+    Set<TaskId> throttlingTasks =
+        report.traces().tasks().stream()
+            .filter(TaskDiagnostics::isThrottling)
+            .map(TaskDiagnostics::task)
+            .collect(Collectors.toSet());
+    long intervalMs = report.intervalNanos() / 1_000_000;
+    for (TaskReport task : report.tasks()) {
+      if (task.phase() != TaskReport.Phase.RECOVERING) {
+        progressByTask
+            .computeIfAbsent(task.task(), _ -> new InputProgress(nowMs - intervalMs))
+            .addReport(task, intervalMs, throttlingTasks.contains(task.task()), nowMs);
+      }
+    }
+  }
+
+  /** Discards the reports of a fenced worker, whose tasks' producers may still wait for it. */
+  public void removeWorker(NodeId node, long nowMs) {
+    RecentReports reports = reportsByNode.remove(node);
+    if (reports != null) {
+      reports.getLatest().tasks().stream()
+          .map(task -> progressByTask.get(task.task()))
+          .filter(Objects::nonNull)
+          .forEach(progress -> progress.awaitRedirect(nowMs));
+    }
+  }
+
+  public double estimateOfferedRate(long nowMs) {
+    return progressByTask.values().stream()
+        .mapToDouble(progress -> progress.estimateOfferedRate(nowMs))
+        .sum();
+  }
+
+  /** Returns the oldest record that is known to wait, if its age exceeds the latency limit. */
+  public Optional<WaitingRecord> findOldestRecord(long nowMs) {
+    var records = new ArrayList<WaitingRecord>();
+    progressByTask.forEach(
+        (task, progress) -> {
+          long lagMs = progress.getLagMs(nowMs);
+          if (lagMs > latencyLimitMs) {
+            String location =
+                progress.isInterrupted(nowMs)
+                    ? "for " + task + ", which does not report"
+                    : "in a producer of " + task;
+            records.add(new WaitingRecord(lagMs, location));
+          }
+        });
+    for (Map.Entry<NodeId, RecentReports> entry : getCurrentReports(nowMs).entrySet()) {
+      for (TaskDiagnostics task : entry.getValue().getLatest().traces().tasks()) {
+        if (task.oldestInputAgeMs() > latencyLimitMs) {
+          records.add(
+              new WaitingRecord(
+                  task.oldestInputAgeMs(), "in " + task.task() + " on " + entry.getKey()));
+        }
+      }
+    }
+    return records.stream().max(Comparator.comparingLong(WaitingRecord::ageMs));
+  }
+
+  /** See {@link Diagnosis#delayMs}. */
+  public @Nullable Long computeDelayMs(long nowMs) {
+    Integer p99Ms =
+        LateWindows.computeClientP99Ms(
+            getCurrentReports(nowMs).values().stream().map(RecentReports::getLatest).toList());
+    return Stream.concat(
+            Stream.ofNullable(p99Ms).map(Long::valueOf),
+            findOldestRecord(nowMs).map(WaitingRecord::ageMs).stream())
+        .max(Comparator.naturalOrder())
+        .orElse(null);
+  }
+
+  public Diagnosis createDiagnosis(
+      List<ChainDescriptor> chains, Counters counters, boolean includesKeys, long nowMs) {
+    Map<NodeId, RecentReports> reports = getCurrentReports(nowMs);
+    var stages = new ArrayList<StageLoad>();
+    var hotKeys = new ArrayList<HotKey>();
+    for (int chain = 0; chain < chains.size(); chain++) {
+      List<String> stageNames = chains.get(chain).stageNames();
+      // A stage and its output topic may have the same name.
+      for (String stage : stageNames.stream().distinct().toList()) {
+        stages.add(
+            new StageLoad(
+                stageNames.getFirst(), stage, sumStageCores(reports.values(), chain, stage)));
+      }
+      if (!stageNames.isEmpty()) {
+        hotKeys.addAll(
+            new HotKeys(reports, chain, latencyLimitMs)
+                .listKeys(stageNames.getFirst(), includesKeys));
+      }
+    }
+    return new Diagnosis(
+        estimateOfferedRate(nowMs),
+        reports.values().stream()
+            .mapToDouble(each -> each.computeTaskRate(_ -> true, TaskReport::ingressRecords))
+            .sum(),
+        computeDelayMs(nowMs),
+        findOldestRecord(nowMs).orElse(null),
+        stages,
+        hotKeys,
+        hotKeys.stream()
+            .filter(HotKey::limitsRate)
+            .findFirst()
+            .map(Diagnostician::describeLimit)
+            .orElse(null),
+        listDeadLetterGroups(counters));
+  }
+
+  private Map<NodeId, RecentReports> getCurrentReports(long nowMs) {
+    reportsByNode
+        .values()
+        .removeIf(reports -> nowMs - reports.getArrivalTimeMs() > REPORT_LIFETIME_MS);
+    return reportsByNode;
+  }
+
+  private static double sumStageCores(Collection<RecentReports> workers, int chain, String stage) {
+    ToLongFunction<WorkerReport> nanos =
+        report ->
+            report.traces().stageNanos().getOrDefault(chain, Map.of()).getOrDefault(stage, 0L);
+    return workers.stream().mapToDouble(reports -> reports.computeRate(nanos)).sum() / 1e9;
+  }
+
+  /** Omits the key, since every reader of the status gets this text. */
+  private static String describeLimit(HotKey key) {
+    return String.format(
+        Locale.ROOT,
+        "one key of %s saturates a core of node-%d at %,.0f records/s; more workers cannot help",
+        key.task(),
+        key.node(),
+        key.rate());
+  }
+
+  private static List<DeadLetterGroup> listDeadLetterGroups(Counters counters) {
+    return counters.listCounts().stream()
+        .flatMap(
+            count ->
+                ErrorTypes.findErrorType(count)
+                    .map(error -> DeadLetterGroup.create(count.stage(), error, count.value()))
+                    .stream())
+        .sorted(Comparator.comparingLong(DeadLetterGroup::count).reversed())
+        .toList();
+  }
+}
