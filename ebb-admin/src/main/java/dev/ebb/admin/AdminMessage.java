@@ -1,7 +1,6 @@
 package dev.ebb.admin;
 
 import dev.ebb.admin.http.Json;
-import dev.ebb.api.codec.Codecs;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.io.Protocol;
 import dev.ebb.coordinator.OperatorRequest;
@@ -11,7 +10,7 @@ import java.util.Map;
 
 /** What an admin server and a coordinator say to each other: one request per connection. */
 public sealed interface AdminMessage {
-  Protocol<AdminMessage> PROTOCOL = new Protocol<>("admin", 5, Codecs.ofSealed(AdminMessage.class));
+  Protocol<AdminMessage> PROTOCOL = new Protocol<>("admin", 5, AdminMessage.class);
 
   record GetStatus(boolean includesKeys) implements AdminMessage {}
 

@@ -52,6 +52,7 @@ final class AdminRoutes {
             "/overview",
             Right.MONITOR,
             request -> relay(new AdminMessage.GetOverview(mayReadKeys(request)))),
+        createOperatorRoute("/feature-level", RequestParser::parseFeatureLevel),
         new Route("GET", "/history", Right.MONITOR, this::readHistory),
         // The parameters of a deployment may be secrets.
         new Route(

@@ -21,6 +21,13 @@ final class RequestParser {
         "the body must be {\"workers\": N} with N >= 1, or {\"workers\": \"auto\"}");
   }
 
+  static OperatorRequest parseFeatureLevel(JsonNode body) {
+    if (!body.path("level").isInt()) {
+      throw new IllegalArgumentException("the body must have an integer in \"level\"");
+    }
+    return new OperatorRequest.RaiseFeatureLevel(body.path("level").intValue());
+  }
+
   static OperatorRequest parseDrain(JsonNode body) {
     JsonNode node = body.path("node");
     JsonNode cancel = body.path("cancel");

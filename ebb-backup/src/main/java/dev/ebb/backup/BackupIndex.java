@@ -1,6 +1,5 @@
 package dev.ebb.backup;
 
-import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.io.ObjectFormat;
@@ -24,7 +23,7 @@ public record BackupIndex(
       new ObjectFormat<>(
           NAME,
           2,
-          Codecs.ofRecord(BackupIndex.class),
+          BackupIndex.class,
           Map.of(1, MetadataDecoders.createCodec(BackupIndex.class, Revision.V3)::decode));
 
   static BackupIndex readIndex(ObjectStore backup) throws IOException {

@@ -1,6 +1,5 @@
 package dev.ebb.backup;
 
-import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.io.ObjectFormat;
 import dev.ebb.cluster.io.ObjectStore;
@@ -20,7 +19,7 @@ public record RestoredStore(ObjectStore store) {
       new ObjectFormat<>(
           SEED,
           2,
-          Codecs.ofRecord(ClusterSeed.class),
+          ClusterSeed.class,
           Map.of(1, MetadataDecoders.createCodec(ClusterSeed.class, Revision.V3)::decode));
 
   /**

@@ -4,6 +4,7 @@ import dev.ebb.cli.admin.AcceptLossCommand;
 import dev.ebb.cli.admin.CoordinatorsCommand;
 import dev.ebb.cli.admin.DeployCommand;
 import dev.ebb.cli.admin.DrainCommand;
+import dev.ebb.cli.admin.FeatureLevelCommand;
 import dev.ebb.cli.admin.HistoryCommand;
 import dev.ebb.cli.admin.PlanCommand;
 import dev.ebb.cli.admin.ProfileCommand;
@@ -66,6 +67,7 @@ public final class Main {
           DeadLettersCommand.class,
           PlanCommand.class,
           ScaleCommand.class,
+          FeatureLevelCommand.class,
           DrainCommand.class,
           CoordinatorsCommand.class,
           BackupCommand.class,

@@ -33,6 +33,7 @@ public record ClusterStatus(
     boolean isLeader,
     boolean isReady,
     Pipeline pipeline,
+    FeatureLevels featureLevel,
     int workers,
     double workerSeconds,
     @Nullable Integer fixedWorkerCount,
@@ -70,6 +71,13 @@ public record ClusterStatus(
       boolean isLoading,
       int outdatedTasks,
       @Nullable String failure) {}
+
+  /**
+   * The progress of a rolling upgrade.
+   *
+   * @param maxByNode the highest level that the release of each node supports
+   */
+  public record FeatureLevels(int current, Map<Integer, Integer> maxByNode) {}
 
   /** The live migrations in the cluster's history. */
   public record Migrations(long completed, int maxPauseMs, int inProgress) {}

@@ -1,5 +1,7 @@
 package dev.ebb.coordinator;
 
+import dev.ebb.api.compat.FeatureLevel;
+import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.Outcome;
 import dev.ebb.cluster.control.ControlMessage;
@@ -299,7 +301,14 @@ public final class Coordinator implements AutoCloseable {
     var clusterId = new UUID(loop.getRandom().nextLong(), loop.getRandom().nextLong());
     loop.whenSucceeded(
         loop.offload(seed::get),
-        proposed -> proposed.createCommands(clusterId.toString()).forEach(termProposer::propose));
+        proposed -> {
+          // A new cluster has no earlier release to return to. Its first entry already has that
+          // level.
+          int level = Revision.LATEST.getNumber();
+          FeatureLevel.adopt(level);
+          termProposer.propose(new Command.RaiseFeatureLevel(level));
+          proposed.createCommands(clusterId.toString()).forEach(termProposer::propose);
+        });
   }
 
   private void stopServing() {

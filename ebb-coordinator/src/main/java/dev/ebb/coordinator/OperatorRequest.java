@@ -37,4 +37,7 @@ public sealed interface OperatorRequest {
   record SkipRecord(String task) implements OperatorRequest {}
 
   record ChangeConnector(String name, ConnectorChange change) implements OperatorRequest {}
+
+  /** Ends a rolling upgrade, after which no node of an earlier release can run. */
+  record RaiseFeatureLevel(int level) implements OperatorRequest {}
 }

@@ -1,5 +1,6 @@
 package dev.ebb.coordinator;
 
+import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.Outcome;
@@ -94,7 +95,18 @@ final class OperatorService implements AutoCloseable {
           new Command.ProposeDeployment(deployment, mayChangeKeys);
       case OperatorRequest.ChangeConnector(String name, ConnectorChange change) ->
           new Command.ChangeCatalog(new CatalogChange.ChangeConnector(name, change));
+      case OperatorRequest.RaiseFeatureLevel(int level) -> createRaise(level);
     };
+  }
+
+  /** The members' levels do not cover a leader that has not joined yet. */
+  private static Command createRaise(int level) {
+    int maxLevel = Revision.LATEST.getNumber();
+    if (level > maxLevel) {
+      throw new IllegalArgumentException(
+          "the leader's release supports feature levels up to " + maxLevel + ", and not " + level);
+    }
+    return new Command.RaiseFeatureLevel(level);
   }
 
   private Command createScale(@Nullable Integer workerCount) {

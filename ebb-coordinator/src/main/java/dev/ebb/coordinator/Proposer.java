@@ -2,6 +2,7 @@ package dev.ebb.coordinator;
 
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
+import dev.ebb.api.codec.RevisionCodec;
 import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.NodeId;
@@ -39,10 +40,15 @@ final class Proposer implements MetadataClient, AutoCloseable {
       new VersionedCodec<>(
           "coordinator log entry",
           8,
-          Codecs.ofList(Codecs.ofSealed(Command.class)),
+          level -> Codecs.ofList(new RevisionCodec<>(Command.class, level)),
           Map.of(
               7, Codecs.ofList(MetadataDecoders.createCodec(Command.class, Revision.V3))::decode));
-  static final Codec<List<Outcome>> RESULT_CODEC = Codecs.ofList(Codecs.ofSealed(Outcome.class));
+  static final Codec<List<Outcome>> RESULT_CODEC =
+      new VersionedCodec<>(
+          "the outcomes of an entry",
+          1,
+          level -> Codecs.ofList(new RevisionCodec<>(Outcome.class, level)),
+          Map.of());
 
   private static final Logger LOG = LoggerFactory.getLogger(Proposer.class);
   private static final int MAX_BATCH_SIZE = 512;

@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Summarizes the replicated state and the leader's knowledge as one {@link ClusterStatus}. */
@@ -87,6 +88,13 @@ final class StatusBuilder {
         view != null,
         tasks.total() > 0 && tasks.running() + tasks.migrating() == tasks.total(),
         pipeline,
+        new ClusterStatus.FeatureLevels(
+            state.getFeatureLevel(),
+            state.getMembership().listExpectedMembers().stream()
+                .collect(
+                    Collectors.toMap(
+                        member -> member.getNodeId().value(),
+                        member -> member.descriptor().maxFeatureLevel()))),
         state.getMembership().getAllocatedNodes().size(),
         usage.workerMillis() / 1e3,
         state.getFixedWorkerCount(),

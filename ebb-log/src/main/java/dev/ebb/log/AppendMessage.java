@@ -1,13 +1,11 @@
 package dev.ebb.log;
 
-import dev.ebb.api.codec.Codecs;
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.io.Protocol;
 
 /** What a writer and a replica send each other, over one lasting connection. */
 public sealed interface AppendMessage {
-  Protocol<AppendMessage> PROTOCOL =
-      new Protocol<>("log-append", 3, Codecs.ofSealed(AppendMessage.class));
+  Protocol<AppendMessage> PROTOCOL = new Protocol<>("log-append", 3, AppendMessage.class);
 
   /** The size from which a writer continues in a new segment. */
   long MAX_SEGMENT_BYTES = 64 << 20;

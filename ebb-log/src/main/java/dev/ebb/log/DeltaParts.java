@@ -2,7 +2,6 @@ package dev.ebb.log;
 
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
-import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.cluster.io.VersionedCodec;
@@ -17,7 +16,7 @@ public final class DeltaParts {
   public static final long TAG = Long.MAX_VALUE;
 
   private static final Codec<MetadataDelta> CODEC =
-      new VersionedCodec<>("metadata delta", 1, Codecs.ofRecord(MetadataDelta.class));
+      new VersionedCodec<>("metadata delta", 1, MetadataDelta.class);
 
   private DeltaParts() {}
 

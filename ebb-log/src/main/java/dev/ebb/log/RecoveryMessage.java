@@ -1,6 +1,5 @@
 package dev.ebb.log;
 
-import dev.ebb.api.codec.Codecs;
 import dev.ebb.cluster.Address;
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.io.Protocol;
@@ -11,8 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The requests that seal, read and copy segments, and their responses: one pair per connection. */
 public sealed interface RecoveryMessage {
-  Protocol<RecoveryMessage> PROTOCOL =
-      new Protocol<>("log-recovery", 3, Codecs.ofSealed(RecoveryMessage.class));
+  Protocol<RecoveryMessage> PROTOCOL = new Protocol<>("log-recovery", 3, RecoveryMessage.class);
 
   /** Stops all further acknowledgements in the segments of {@code writer} with these numbers. */
   record Seal(Incarnation writer, List<Long> numbers) implements RecoveryMessage {}

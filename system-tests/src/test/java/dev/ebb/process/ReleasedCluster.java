@@ -1,6 +1,7 @@
 package dev.ebb.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.ebb.benchmarks.cluster.FreePorts;
 import java.io.IOException;
@@ -14,6 +15,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.regex.Pattern;
 
 /** Three coordinators from an unpacked release archive, which start workers by shell commands. */
 final class ReleasedCluster implements AutoCloseable {
@@ -56,7 +58,7 @@ final class ReleasedCluster implements AutoCloseable {
   }
 
   void startCoordinator(int id, String dataDirectory) throws IOException {
-    httpPorts.put(id, FreePorts.findRange(1));
+    httpPorts.computeIfAbsent(id, _ -> FreePorts.findRange(1));
     coordinators.put(
         id,
         startCommand(
@@ -108,6 +110,16 @@ final class ReleasedCluster implements AutoCloseable {
       assertThat(coordinators.get(id).isAlive()).as("coordinator %d is running", id).isTrue();
       Thread.sleep(200);
     }
+  }
+
+  void waitForTasks(int id) {
+    Pattern taskCount = Pattern.compile("ebb_node_tasks\\{node=\"" + id + "\"} [1-9]");
+    await()
+        .atMost(TIMEOUT)
+        .until(
+            () ->
+                httpPorts.keySet().stream()
+                    .anyMatch(each -> taskCount.matcher(fetchText(each, "/metrics")).find()));
   }
 
   Process startCommand(Path outputFile, String... command) throws IOException {

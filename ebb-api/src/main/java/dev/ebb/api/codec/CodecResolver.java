@@ -1,5 +1,6 @@
 package dev.ebb.api.codec;
 
+import dev.ebb.api.compat.FeatureLevel;
 import dev.ebb.api.compat.Revision;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
@@ -29,17 +30,19 @@ import org.jspecify.annotations.Nullable;
 final class CodecResolver {
   private final Map<Class<?>, Supplier<Codec<?>>> codecs = new HashMap<>();
   private final Set<Class<?>> visitedTypes = new HashSet<>();
-  private final Revision revision;
+
+  /** Null for a codec whose output has no format version. */
+  private final @Nullable Revision revision;
 
   private final Map<Class<?>, Codec<?>> customCodecs;
   private Class<?> rootType = Object.class;
   private @Nullable FieldCodecResolver fieldResolver;
 
   CodecResolver(Map<Class<?>, Codec<?>> customCodecs) {
-    this(customCodecs, Revision.LATEST);
+    this(customCodecs, null);
   }
 
-  CodecResolver(Map<Class<?>, Codec<?>> customCodecs, Revision revision) {
+  CodecResolver(Map<Class<?>, Codec<?>> customCodecs, @Nullable Revision revision) {
     this.revision = revision;
     this.customCodecs = customCodecs;
     codecs.put(String.class, () -> Codecs.STRING);
@@ -103,7 +106,14 @@ final class CodecResolver {
   private Supplier<CodecHandles> deriveComponent(RecordComponent component) {
     Class<?> type = component.getType();
     Supplier<CodecHandles> handles = deriveStoredComponent(component);
-    return revision.hasComponent(component)
+    if (revision == null && !FeatureLevel.FIRST.hasComponent(component)) {
+      throw new IllegalArgumentException(
+          component
+              + " depends on the feature level, so "
+              + rootType
+              + " needs a versioned format");
+    }
+    return revision == null || revision.hasComponent(component)
         ? handles
         : () ->
             CodecHandles.ofCodec(

@@ -21,7 +21,7 @@ public enum Revision {
 
   V4(4);
 
-  /** The revision of everything but the replay of a block that an earlier release ran. */
+  /** The highest {@link FeatureLevel} of this release. */
   public static final Revision LATEST = V4;
 
   private static final ScopedValue<Revision> CURRENT = ScopedValue.newInstance();
@@ -32,9 +32,14 @@ public enum Revision {
     this.number = number;
   }
 
-  /** Returns the revision of the enclosing {@link #call}, or else {@link #LATEST}. */
+  /** Returns the revision of the enclosing {@link #call}, or else the {@link FeatureLevel}. */
   public static Revision getCurrent() {
-    return CURRENT.orElse(LATEST);
+    return CURRENT.orElse(FeatureLevel.getActive());
+  }
+
+  /** Returns the number that operators see as the feature level. */
+  public int getNumber() {
+    return number;
   }
 
   /** Returns false if {@code component} exists only {@link Since} a later revision. */
@@ -49,6 +54,9 @@ public enum Revision {
 
   /** Returns the result of {@code step}, during which {@link #getCurrent} returns this revision. */
   public <T> T call(Supplier<T> step) {
-    return getCurrent() == this ? step.get() : ScopedValue.where(CURRENT, this).call(step::get);
+    // An earlier level could be raised during the step.
+    return this == LATEST && getCurrent() == this
+        ? step.get()
+        : ScopedValue.where(CURRENT, this).call(step::get);
   }
 }

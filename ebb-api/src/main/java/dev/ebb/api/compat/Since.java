@@ -6,7 +6,7 @@ import java.lang.annotation.RetentionPolicy;
 import java.lang.annotation.Target;
 
 /**
- * Marks a component of a stored record that earlier revisions did not write. A {@link
+ * Marks a component of a stored record or a message that earlier revisions did not write. A {@link
  * dev.ebb.api.codec.RevisionCodec} reads and writes their form.
  */
 @Retention(RetentionPolicy.RUNTIME)

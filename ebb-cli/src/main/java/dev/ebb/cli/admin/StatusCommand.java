@@ -63,6 +63,8 @@ public final class StatusCommand implements Callable<Integer> {
     ClusterStatus.Migrations migrations = status.migrations();
     System.out.printf("pipeline    %s, %s%n", status.pipeline().name(), describeProgress(status));
     System.out.printf(
+        "release     %s%n", FeatureLevelCommand.describeLevels(status.featureLevel()));
+    System.out.printf(
         "workers     %d%s, %,.0f worker-seconds so far%n",
         status.workers(),
         status.fixedWorkerCount() == null ? "" : " (fixed at " + status.fixedWorkerCount() + ")",

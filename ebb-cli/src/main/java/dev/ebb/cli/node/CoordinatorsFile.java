@@ -1,6 +1,5 @@
 package dev.ebb.cli.node;
 
-import dev.ebb.api.codec.Codecs;
 import dev.ebb.cluster.Address;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.control.CoordinatorList;
@@ -24,7 +23,7 @@ import org.slf4j.LoggerFactory;
 final class CoordinatorsFile {
   private static final Logger LOG = LoggerFactory.getLogger(CoordinatorsFile.class);
   private static final ObjectFormat<Content> FORMAT =
-      new ObjectFormat<>("the list of coordinators", 1, Codecs.ofRecord(Content.class));
+      new ObjectFormat<>("the list of coordinators", 1, Content.class);
 
   private record Content(Map<NodeId, Address> configured, Map<NodeId, Address> current) {}
 

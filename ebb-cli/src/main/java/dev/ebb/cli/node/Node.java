@@ -1,5 +1,6 @@
 package dev.ebb.cli.node;
 
+import dev.ebb.api.compat.Revision;
 import dev.ebb.cli.node.NodeOptions.Role;
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.Outcome;
@@ -232,6 +233,7 @@ final class Node {
         workerRole != null ? workerRole.getEnvironment().cacheBytes() : 0,
         logDisk.getUsableBytes(),
         options.isPreemptible,
-        options.parent == null ? null : options.parent.coordinator());
+        options.parent == null ? null : options.parent.coordinator(),
+        Revision.LATEST.getNumber());
   }
 }

@@ -1,7 +1,6 @@
 package dev.ebb.cli.node;
 
 import dev.ebb.admin.monitoring.ProcessUsage;
-import dev.ebb.api.codec.Codecs;
 import dev.ebb.cluster.Address;
 import dev.ebb.cluster.io.Connection;
 import dev.ebb.cluster.io.EventLoop;
@@ -19,7 +18,7 @@ record WorkerProbe(EventLoop loop, Network network, Address worker) {
   private static final Duration CONNECTION_TIMEOUT = Duration.ofSeconds(10);
 
   private static final Protocol<Message> PROTOCOL =
-      new Protocol<>("worker-probe", 1, Codecs.ofSealed(Message.class));
+      new Protocol<>("worker-probe", 1, Message.class);
 
   private static final Answer ABSENT_WORKER =
       new Answer(null, "the node's worker process is starting");

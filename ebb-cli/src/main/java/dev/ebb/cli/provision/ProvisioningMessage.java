@@ -1,13 +1,12 @@
 package dev.ebb.cli.provision;
 
-import dev.ebb.api.codec.Codecs;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.io.Protocol;
 
 /** What the leader and the supervisor of {@code ebb local} say: one request per connection. */
 public sealed interface ProvisioningMessage {
   Protocol<ProvisioningMessage> PROTOCOL =
-      new Protocol<>("provisioning", 2, Codecs.ofSealed(ProvisioningMessage.class));
+      new Protocol<>("provisioning", 2, ProvisioningMessage.class);
 
   record StartWorker(NodeId node) implements ProvisioningMessage {}
 

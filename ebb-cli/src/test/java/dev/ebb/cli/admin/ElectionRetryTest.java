@@ -131,6 +131,7 @@ class ElectionRetryTest {
             true,
             true,
             new ClusterStatus.Pipeline("demo", 1, "", false, 0, null),
+            new ClusterStatus.FeatureLevels(4, Map.of()),
             3,
             0,
             null,

@@ -1,12 +1,13 @@
 package dev.ebb.cluster.catalog;
 
 import dev.ebb.api.codec.Codec;
-import dev.ebb.api.codec.Codecs;
+import dev.ebb.cluster.io.VersionedCodec;
 import java.util.List;
 
 /** A change to one {@link Connector}. Repeating a change has no further effect. */
 public sealed interface ConnectorChange {
-  Codec<ConnectorChange> CODEC = Codecs.ofSealed(ConnectorChange.class);
+  Codec<ConnectorChange> CODEC =
+      new VersionedCodec<>("a change of a connector", 1, ConnectorChange.class);
 
   /**
    * Starts a connector, or replaces its definition.

@@ -2,7 +2,7 @@ package dev.ebb.cluster.catalog;
 
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
-import dev.ebb.api.codec.Codecs;
+import dev.ebb.cluster.io.VersionedCodec;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -31,7 +31,8 @@ public record ConnectorDefinition(
   public static final String KAFKA_SOURCE = "kafka-source";
   public static final String KAFKA_SINK = "kafka";
   public static final int MAX_BYTES = 400 << 10;
-  public static final Codec<ConnectorDefinition> CODEC = Codecs.ofRecord(ConnectorDefinition.class);
+  public static final Codec<ConnectorDefinition> CODEC =
+      new VersionedCodec<>("a connector's definition", 1, ConnectorDefinition.class);
 
   /**
    * The flags of the command.

@@ -1,6 +1,5 @@
 package dev.ebb.cluster.control;
 
-import dev.ebb.api.codec.Codecs;
 import dev.ebb.cluster.Address;
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.NodeId;
@@ -25,8 +24,7 @@ import org.jspecify.annotations.Nullable;
  * only names the others until it leads. The leader sends a {@link View}, then {@link Update}s.
  */
 public sealed interface ControlMessage {
-  Protocol<ControlMessage> PROTOCOL =
-      new Protocol<>("control", 13, Codecs.ofSealed(ControlMessage.class));
+  Protocol<ControlMessage> PROTOCOL = new Protocol<>("control", 13, ControlMessage.class);
 
   /** The period of a node's {@link Heartbeat}s. */
   Duration HEARTBEAT_INTERVAL = Duration.ofMillis(500);

@@ -1,14 +1,13 @@
 package dev.ebb.cluster.control;
 
 import dev.ebb.api.codec.Bytes;
-import dev.ebb.api.codec.Codecs;
 import dev.ebb.cluster.Address;
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.io.Protocol;
 
 /** The protocol between an {@link EchoProbe} and an {@link EchoServer}. */
 sealed interface EchoMessage {
-  Protocol<EchoMessage> PROTOCOL = new Protocol<>("probe", 2, Codecs.ofSealed(EchoMessage.class));
+  Protocol<EchoMessage> PROTOCOL = new Protocol<>("probe", 2, EchoMessage.class);
 
   /** Exceeds a jumbo frame, so a path that drops full packets of real traffic drops it too. */
   Bytes PADDING = Bytes.wrap(new byte[10_000]);

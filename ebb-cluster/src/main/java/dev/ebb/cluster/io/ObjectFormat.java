@@ -3,30 +3,43 @@ package dev.ebb.cluster.io;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Decoder;
+import dev.ebb.api.codec.DecodingException;
 import dev.ebb.api.codec.Encoder;
+import dev.ebb.api.compat.Revision;
 import java.io.IOException;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.zip.CRC32C;
 
-/**
- * The format of a small object: a version, a value, and a CRC32C of both.
- *
- * @param earlierDecoders read the values of earlier versions
- */
-public record ObjectFormat<T>(
-    String description,
-    int version,
-    Codec<T> codec,
-    Map<Integer, Function<Decoder, T>> earlierDecoders) {
-  public ObjectFormat(String description, int version, Codec<T> codec) {
-    this(description, version, codec, Map.of());
+/** The format of a small object: a {@link VersionedCodec}'s version and value, and their CRC32C. */
+public final class ObjectFormat<T> {
+  private final String description;
+  private final VersionedCodec<T> codec;
+
+  public ObjectFormat(
+      String description, int firstVersion, Function<Revision, Codec<T>> codecFactory) {
+    this.description = description;
+    codec = new VersionedCodec<>(description, firstVersion, codecFactory, Map.of());
+  }
+
+  public ObjectFormat(
+      String description,
+      int firstVersion,
+      Class<T> type,
+      Map<Integer, Function<Decoder, T>> earlierDecoders) {
+    this.description = description;
+    codec = new VersionedCodec<>(description, firstVersion, type, earlierDecoders);
+  }
+
+  public ObjectFormat(String description, int firstVersion, Class<T> type) {
+    this(description, firstVersion, type, Map.of());
   }
 
   public byte[] encode(T value) {
     var encoder = new Encoder();
+    int version = codec.getWrittenVersion();
     encoder.writeInt(version);
-    codec.encode(value, encoder);
+    codec.getCodec(version).encode(value, encoder);
     encoder.writeInt(computeChecksum(encoder.getArray(), encoder.getSize()));
     return encoder.toByteArray();
   }
@@ -39,16 +52,11 @@ public record ObjectFormat<T>(
       throw new IOException(description + " does not match its checksum");
     }
     var decoder = new Decoder(new Bytes(content, 0, length));
-    int storedVersion = decoder.readInt();
-    Function<Decoder, T> earlierDecoder = earlierDecoders.get(storedVersion);
-    if (earlierDecoder != null) {
-      return earlierDecoder.apply(decoder);
+    try {
+      return codec.decodeContent(decoder.readInt(), decoder);
+    } catch (DecodingException failure) {
+      throw new IOException("cannot read " + description + ": " + failure.getMessage(), failure);
     }
-    if (storedVersion != version) {
-      throw new IOException(
-          description + " has format version " + storedVersion + ", expected " + version);
-    }
-    return codec.decode(decoder);
   }
 
   private static int computeChecksum(byte[] content, int length) {

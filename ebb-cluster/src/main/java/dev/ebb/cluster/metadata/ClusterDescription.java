@@ -1,6 +1,5 @@
 package dev.ebb.cluster.metadata;
 
-import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.catalog.Catalog;
 import dev.ebb.cluster.io.ObjectFormat;
@@ -14,6 +13,6 @@ public record ClusterDescription(
       new ObjectFormat<>(
           "the cluster's description",
           2,
-          Codecs.ofRecord(ClusterDescription.class),
+          ClusterDescription.class,
           Map.of(1, MetadataDecoders.createCodec(ClusterDescription.class, Revision.V3)::decode));
 }

@@ -220,4 +220,7 @@ public sealed interface Command {
 
   /** Takes one step from a snapshot in the object store to the current metadata. */
   record Recover(RecoveryStep step) implements Command {}
+
+  /** Raises the feature level. Rejected unless each node that is expected to run supports it. */
+  record RaiseFeatureLevel(int level) implements Command {}
 }

@@ -1,7 +1,6 @@
 package dev.ebb.cluster.metadata;
 
 import dev.ebb.api.codec.Codec;
-import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.io.VersionedCodec;
@@ -29,7 +28,7 @@ public record Deployment(
       new VersionedCodec<>(
           "deployment",
           2,
-          Codecs.ofRecord(Deployment.class),
+          Deployment.class,
           Map.of(1, MetadataDecoders.createCodec(Deployment.class, Revision.V3)::decode));
 
   /** The largest encoded size. A Raft entry must hold it. */

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param memoryBytes the memory for cached state
  * @param diskBytes the disk space for state files
  * @param isPreemptible whether the node may be lost together with all other such nodes
+ * @param maxFeatureLevel the highest that the node's release supports
  * @param parent null unless the node's coordinator has a process of its own
  */
 public record NodeDescriptor(
@@ -27,7 +28,8 @@ public record NodeDescriptor(
     long memoryBytes,
     long diskBytes,
     @Since(Revision.V4) boolean isPreemptible,
-    @Since(Revision.V4) @Nullable CoordinatorProcess parent) {
+    @Since(Revision.V4) @Nullable CoordinatorProcess parent,
+    @Since(Revision.V4) int maxFeatureLevel) {
   /** Describes a node that is one process. */
   public NodeDescriptor(
       Incarnation incarnation,
@@ -51,7 +53,8 @@ public record NodeDescriptor(
         memoryBytes,
         diskBytes,
         isPreemptible,
-        null);
+        null,
+        Revision.LATEST.getNumber());
   }
 
   /** Returns the address of {@code --internal-port}, at which a coordinator listens. */

@@ -136,7 +136,8 @@ public final class NettyNetwork implements Network, AutoCloseable {
             trafficByTarget
                 .computeIfAbsent(target, _ -> new ConcurrentHashMap<>())
                 .computeIfAbsent(endpoint.protocol().name(), _ -> new TrafficCounter(traffic)),
-            frameBudget);
+            frameBudget,
+            mismatches);
     loop.whenComplete(
         // Resolving a host name blocks.
         loop.offload(() -> new InetSocketAddress(target.host(), target.port())),
@@ -248,7 +249,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
         .findAny()
         .ifPresent(
             own ->
-                mismatches.recordMismatch(String.valueOf(channel.remoteAddress()), greeting, own));
+                mismatches.recordGreeting(String.valueOf(channel.remoteAddress()), greeting, own));
   }
 
   private static String removeVersion(String greeting) {
@@ -256,7 +257,8 @@ public final class NettyNetwork implements Network, AutoCloseable {
   }
 
   private <M> void moveToListener(Channel channel, Listener<M> listener, Handshake handshake) {
-    var connection = new SocketConnection<>(listener.createEndpoint(), traffic, frameBudget);
+    var connection =
+        new SocketConnection<>(listener.createEndpoint(), traffic, frameBudget, mismatches);
     EventLoopGroup targetLoop = connection.getNettyLoop();
     ChannelFuture registration = targetLoop.register(channel);
     registration.addListener(

@@ -4,6 +4,7 @@ import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.DecodingException;
 import dev.ebb.api.codec.Encoder;
+import dev.ebb.api.compat.UnsupportedLevelException;
 import dev.ebb.cluster.io.Network;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -28,6 +29,7 @@ final class SocketConnection<M> extends AbstractConnection<M> {
 
   private final TrafficCounter traffic;
   private final FrameBudget frameBudget;
+  private final VersionMismatches mismatches;
   private final List<ByteBuf> unflushedFrames = new ArrayList<>();
   private @Nullable Channel channel;
 
@@ -37,10 +39,15 @@ final class SocketConnection<M> extends AbstractConnection<M> {
   /** A {@link Strand} reads it on any thread. */
   private final AtomicLong queuedBytes = new AtomicLong();
 
-  SocketConnection(Endpoint<M> endpoint, TrafficCounter traffic, FrameBudget frameBudget) {
+  SocketConnection(
+      Endpoint<M> endpoint,
+      TrafficCounter traffic,
+      FrameBudget frameBudget,
+      VersionMismatches mismatches) {
     super(endpoint);
     this.traffic = traffic;
     this.frameBudget = frameBudget;
+    this.mismatches = mismatches;
   }
 
   /** Returns {@code content} with its length prefix. */
@@ -141,7 +148,14 @@ final class SocketConnection<M> extends AbstractConnection<M> {
     }
     traffic.recordMessage(Integer.BYTES + frame.length);
     var decoder = new Decoder(Bytes.wrap(frame), Network.MAX_MESSAGE_ELEMENTS);
-    M message = endpoint.protocol().codec().decode(decoder);
+    M message;
+    try {
+      message = endpoint.protocol().codec().decode(decoder);
+    } catch (UnsupportedLevelException refusal) {
+      mismatches.recordMismatch("cannot read a peer's message: " + refusal.getMessage());
+      abort();
+      return;
+    }
     if (decoder.getRemaining() > 0) {
       throw new DecodingException(decoder.getRemaining() + " bytes follow the message");
     }

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Remembers that a peer has asked for another version of a protocol. Any thread may use it. */
+/** Remembers that a peer's release is incompatible with this one. Any thread may use it. */
 final class VersionMismatches {
   private static final Logger LOG = LoggerFactory.getLogger(VersionMismatches.class);
 
@@ -16,12 +16,16 @@ final class VersionMismatches {
   private @Nullable String description;
   private long recordedNanos;
 
-  synchronized void recordMismatch(String peer, String peerGreeting, String ownGreeting) {
-    boolean isNew = findMismatch().isEmpty();
-    description =
+  void recordGreeting(String peer, String peerGreeting, String ownGreeting) {
+    recordMismatch(
         ("%s runs another release: its protocol version is '%s', and this node's is '%s'. Stop all"
                 + " nodes, and start them with one release")
-            .formatted(peer, peerGreeting, ownGreeting);
+            .formatted(peer, peerGreeting, ownGreeting));
+  }
+
+  synchronized void recordMismatch(String newDescription) {
+    boolean isNew = findMismatch().isEmpty();
+    description = newDescription;
     recordedNanos = System.nanoTime();
     if (isNew) {
       LOG.warn("Refusing connections: {}", description);

@@ -1,6 +1,5 @@
 package dev.ebb.coordinator.consensus;
 
-import dev.ebb.api.codec.Codecs;
 import dev.ebb.cluster.Address;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.io.Protocol;
@@ -9,8 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /** How a coordinator that has just started learns the Raft positions of the others. */
 sealed interface ProbeMessage {
-  Protocol<ProbeMessage> PROTOCOL =
-      new Protocol<>("raft-survey", 2, Codecs.ofSealed(ProbeMessage.class));
+  Protocol<ProbeMessage> PROTOCOL = new Protocol<>("raft-survey", 2, ProbeMessage.class);
 
   record Query() implements ProbeMessage {}
 

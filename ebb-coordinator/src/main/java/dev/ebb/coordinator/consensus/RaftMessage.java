@@ -1,11 +1,10 @@
 package dev.ebb.coordinator.consensus;
 
-import dev.ebb.api.codec.Codecs;
 import dev.ebb.cluster.io.Protocol;
 
 /** One of Ratis's calls, or its answer. The payloads are Ratis's Protobuf messages. */
 sealed interface RaftMessage {
-  Protocol<RaftMessage> PROTOCOL = new Protocol<>("raft", 3, Codecs.ofSealed(RaftMessage.class));
+  Protocol<RaftMessage> PROTOCOL = new Protocol<>("raft", 3, RaftMessage.class);
 
   enum Method {
     REQUEST_VOTE,

@@ -1,6 +1,5 @@
 package dev.ebb.coordinator.consensus;
 
-import dev.ebb.api.codec.Codecs;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.io.ObjectFormat;
 import dev.ebb.cluster.system.FileOperations;
@@ -25,7 +24,7 @@ import org.slf4j.LoggerFactory;
 final class WitnessFile {
   private static final Logger LOG = LoggerFactory.getLogger(WitnessFile.class);
   private static final ObjectFormat<Content> FORMAT =
-      new ObjectFormat<>("the Raft witness", 1, Codecs.ofRecord(Content.class));
+      new ObjectFormat<>("the Raft witness", 1, Content.class);
 
   /** The files of deleted data directories would otherwise stay until the next reboot. */
   private static final Duration MAX_AGE = Duration.ofDays(7);

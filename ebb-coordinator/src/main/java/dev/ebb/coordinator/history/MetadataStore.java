@@ -1,6 +1,5 @@
 package dev.ebb.coordinator.history;
 
-import dev.ebb.api.codec.Codecs;
 import dev.ebb.cluster.io.ObjectFormat;
 import dev.ebb.cluster.io.ObjectStore;
 import dev.ebb.cluster.metadata.HistoryPosition;
@@ -23,7 +22,7 @@ public record MetadataStore(ObjectStore objectStore) {
   private static final String PREFIX = "metadata-positions/";
 
   private static final ObjectFormat<Content> FORMAT =
-      new ObjectFormat<>("the metadata snapshot", 1, Codecs.ofRecord(Content.class));
+      new ObjectFormat<>("the metadata snapshot", 1, Content.class);
 
   /**
    * The object's content.

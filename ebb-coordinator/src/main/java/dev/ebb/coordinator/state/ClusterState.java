@@ -3,7 +3,7 @@ package dev.ebb.coordinator.state;
 import static dev.ebb.coordinator.state.Outcomes.ACCEPTED;
 import static dev.ebb.coordinator.state.Outcomes.reject;
 
-import dev.ebb.api.codec.Codecs;
+import dev.ebb.api.compat.FeatureLevel;
 import dev.ebb.api.compat.Revision;
 import dev.ebb.api.compat.Since;
 import dev.ebb.cluster.Incarnation;
@@ -41,7 +41,7 @@ public final class ClusterState {
       new VersionedCodec<>(
           "coordinator snapshot",
           10,
-          Codecs.ofRecord(Snapshot.class),
+          Snapshot.class,
           Map.of(
               7,
               MetadataDecoders.createCodec(Snapshot.class, Revision.V1)::decode,
@@ -66,6 +66,7 @@ public final class ClusterState {
   private RateHistory rateHistory;
   private Command.RecordCosts costs;
   private RetentionClock retentionClock;
+  private int featureLevel;
 
   /** The latest value of each member, route and ownership record that has changed. */
   public record Changes(List<Member> members, List<Route> routes, List<Ownership> records) {
@@ -91,7 +92,8 @@ public final class ClusterState {
       @Since(Revision.V3) RetentionClock retentionClock,
       @Since(Revision.V3) Renumbering renumbering,
       @Since(Revision.V4) @Nullable RecoveryProgress recovery,
-      @Since(Revision.V4) List<RecoveryStep.AddSnapshotPart> snapshotParts) {}
+      @Since(Revision.V4) List<RecoveryStep.AddSnapshotPart> snapshotParts,
+      @Since(Revision.V4) int featureLevel) {}
 
   /** Creates the state of a new cluster. */
   public ClusterState() {
@@ -112,7 +114,8 @@ public final class ClusterState {
             RetentionClock.EMPTY,
             Renumbering.NONE,
             null,
-            List.of()));
+            List.of(),
+            0));
   }
 
   private ClusterState(Snapshot snapshot) {
@@ -137,6 +140,7 @@ public final class ClusterState {
     rateHistory = snapshot.rateHistory();
     costs = snapshot.costs();
     retentionClock = snapshot.retentionClock();
+    featureLevel = Math.max(snapshot.featureLevel(), FeatureLevel.FIRST.getNumber());
   }
 
   /** Restores the result of {@link #createSnapshot}. */
@@ -171,7 +175,8 @@ public final class ClusterState {
             retentionClock,
             catalog.getRenumbering(),
             recovery.getProgress(),
-            recovery.getSnapshotParts()));
+            recovery.getSnapshotParts(),
+            featureLevel));
   }
 
   public Outcome apply(Command command) {
@@ -226,6 +231,7 @@ public final class ClusterState {
         recovery.applyStep(step);
         yield ACCEPTED;
       }
+      case Command.RaiseFeatureLevel(int level) -> raiseFeatureLevel(level);
       case RecordUsage totals -> recordUsage(totals);
       case Command.RecordRate sample -> recordRate(sample);
       case Command.RecordClock(long uptimeMs, long offsetMs) -> {
@@ -294,6 +300,10 @@ public final class ClusterState {
   /** Returns the operator's worker count, or null if the planner chooses it. */
   public @Nullable Integer getFixedWorkerCount() {
     return fixedWorkerCount;
+  }
+
+  public int getFeatureLevel() {
+    return featureLevel;
   }
 
   public RateHistory getRateHistory() {
@@ -405,6 +415,11 @@ public final class ClusterState {
     if (hasLog && membership.isFenced(incarnation)) {
       return reject(incarnation + " is fenced");
     }
+    int maxFeatureLevel = join.descriptor().maxFeatureLevel();
+    // The logged joins of the releases before the first level have no maxFeatureLevel.
+    if (featureLevel > FeatureLevel.FIRST.getNumber() && maxFeatureLevel < featureLevel) {
+      return reject(incarnation.node() + " does not support feature level " + featureLevel);
+    }
     Outcome outcome = membership.join(join);
     if (outcome.isAccepted() && join.descriptor().isWorker() && !hasLog) {
       logs.createLog(incarnation);
@@ -434,6 +449,26 @@ public final class ClusterState {
       return reject(blocker.get());
     }
     membership.release(node);
+    return ACCEPTED;
+  }
+
+  private Outcome raiseFeatureLevel(int level) {
+    if (level <= featureLevel) {
+      return level == featureLevel
+          ? ACCEPTED
+          : reject("the feature level is " + featureLevel + ", and cannot be lowered");
+    }
+    List<NodeId> outdatedNodes =
+        membership.listExpectedMembers().stream()
+            .filter(member -> member.descriptor().maxFeatureLevel() < level)
+            .map(Member::getNodeId)
+            .toList();
+    if (!outdatedNodes.isEmpty()) {
+      return reject(
+          "the releases of %s do not support feature level %d".formatted(outdatedNodes, level));
+    }
+    FeatureLevel.adopt(level);
+    featureLevel = level;
     return ACCEPTED;
   }
 

@@ -94,11 +94,15 @@ public final class Membership {
 
   /** Returns the nodes that run or are expected to restart, and so may get tasks and segments. */
   public List<NodeId> listExpectedNodes() {
+    return listExpectedMembers().stream().map(Member::getNodeId).toList();
+  }
+
+  /** Returns the members of {@link #listExpectedNodes}. */
+  public List<Member> listExpectedMembers() {
     return members.values().stream()
         .filter(
             member ->
                 member.status() != Status.FENCED || allocatedNodes.contains(member.getNodeId()))
-        .map(Member::getNodeId)
         .toList();
   }
 

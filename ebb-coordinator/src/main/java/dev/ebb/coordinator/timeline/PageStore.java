@@ -1,6 +1,5 @@
 package dev.ebb.coordinator.timeline;
 
-import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.RevisionCodec;
 import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.io.ObjectFormat;
@@ -23,7 +22,7 @@ record PageStore(ObjectStore objectStore) {
       new ObjectFormat<>(
           "a page of the history",
           2,
-          Codecs.ofRecord(Page.class),
+          Page.class,
           Map.of(1, new RevisionCodec<>(Page.class, Revision.V3)::decode));
 
   void writePage(Page page, long revision) throws IOException {

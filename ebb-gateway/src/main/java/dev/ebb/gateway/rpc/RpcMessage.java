@@ -1,6 +1,5 @@
 package dev.ebb.gateway.rpc;
 
-import dev.ebb.api.codec.Codecs;
 import dev.ebb.cluster.Address;
 import dev.ebb.cluster.catalog.CatalogChange;
 import dev.ebb.cluster.catalog.TopicSettings;
@@ -17,8 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The protocol between a {@link TopicClient} and a {@link TopicServer}. */
 public record RpcMessage(long requestId, Body body) {
-  static final Protocol<RpcMessage> PROTOCOL =
-      new Protocol<>("topics", 6, Codecs.ofRecord(RpcMessage.class));
+  static final Protocol<RpcMessage> PROTOCOL = new Protocol<>("topics", 6, RpcMessage.class);
 
   /** A request, or the answer to it. */
   public sealed interface Body {}

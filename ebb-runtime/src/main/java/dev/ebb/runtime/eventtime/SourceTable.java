@@ -2,6 +2,7 @@ package dev.ebb.runtime.eventtime;
 
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
+import dev.ebb.api.codec.RevisionCodec;
 import dev.ebb.cluster.control.TaskProgress;
 import dev.ebb.cluster.io.VersionedCodec;
 import dev.ebb.runtime.keyed.TaskState;
@@ -9,6 +10,7 @@ import dev.ebb.runtime.keyed.TaskValue;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +35,11 @@ public final class SourceTable {
   }
 
   private static final Codec<List<Entry>> CODEC =
-      new VersionedCodec<>("the source table", 1, Codecs.ofList(Codecs.ofRecord(Entry.class)));
+      new VersionedCodec<>(
+          "the source table",
+          1,
+          level -> Codecs.ofList(new RevisionCodec<>(Entry.class, level)),
+          Map.of());
 
   private final TaskValue<List<Entry>> entries;
 

@@ -6,6 +6,7 @@ import dev.ebb.api.Pipeline;
 import dev.ebb.api.Stage;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Encoder;
+import dev.ebb.api.compat.FeatureLevel;
 import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.api.compat.Revision;
 import dev.ebb.api.external.ExternalValue;
@@ -67,7 +68,7 @@ final class ChainContext {
   boolean isSpeculative;
 
   /** The revision that first ran the current block, whose outputs a replay must repeat. */
-  Revision revision = Revision.LATEST;
+  Revision revision = FeatureLevel.getActive();
 
   /** Receives each key that a selector returns, with the selector's edge. */
   @Nullable BiConsumer<Edge, Object> keyObserver;

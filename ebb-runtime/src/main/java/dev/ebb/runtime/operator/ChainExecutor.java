@@ -156,6 +156,10 @@ public final class ChainExecutor {
     stageObserver = observer;
   }
 
+  public Revision getRevision() {
+    return chain.revision;
+  }
+
   /** Sets the revision that the following blocks run with. */
   public void setRevision(Revision revision) {
     if (revision != chain.revision) {

@@ -2,7 +2,6 @@ package dev.ebb.runtime.operator;
 
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
-import dev.ebb.api.codec.Codecs;
 import dev.ebb.cluster.control.Counters;
 import dev.ebb.cluster.io.VersionedCodec;
 import dev.ebb.runtime.keyed.EntryResharder;
@@ -20,7 +19,7 @@ public final class CounterTable {
   public static final String TABLE_NAME = "counters/";
 
   private static final Codec<Counters.Count> CODEC =
-      new VersionedCodec<>("a counter", 1, Codecs.ofRecord(Counters.Count.class));
+      new VersionedCodec<>("a counter", 1, Counters.Count.class);
 
   /** Gives the counters of each old shard to one new shard, which may then have a name twice. */
   public static final class Resharder {

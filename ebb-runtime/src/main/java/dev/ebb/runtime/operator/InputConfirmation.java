@@ -1,7 +1,6 @@
 package dev.ebb.runtime.operator;
 
 import dev.ebb.api.codec.Codec;
-import dev.ebb.api.codec.Codecs;
 import dev.ebb.cluster.io.VersionedCodec;
 import dev.ebb.runtime.eventtime.BatchSender;
 import dev.ebb.runtime.eventtime.IngressStall;
@@ -16,8 +15,7 @@ final class InputConfirmation implements PartitionSource {
   static final String TABLE_PREFIX = "input-confirmation/";
 
   private static final Codec<SendTimeTracker.State> CODEC =
-      new VersionedCodec<>(
-          "an input's confirmation", 1, Codecs.ofRecord(SendTimeTracker.State.class));
+      new VersionedCodec<>("an input's confirmation", 1, SendTimeTracker.State.class);
 
   private final ChainContext chain;
   private final TaskValue<SendTimeTracker.State> state;

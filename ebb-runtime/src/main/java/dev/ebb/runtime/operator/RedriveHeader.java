@@ -49,7 +49,7 @@ public record RedriveHeader(
   private static final Codec<@Nullable Integer> CHOICE_CODEC = Codecs.ofNullable(Codecs.INT);
 
   private static final Codec<Prefix> PREFIX_CODEC =
-      new VersionedCodec<>("a replay header", 1, Codecs.ofRecord(Prefix.class));
+      new VersionedCodec<>("a replay header", 1, Prefix.class);
   private static final Codec<Suffix> SUFFIX_CODEC = Codecs.ofRecord(Suffix.class);
 
   /** Describes a key and a value that have just been encoded. */

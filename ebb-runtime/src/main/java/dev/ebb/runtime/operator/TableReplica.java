@@ -50,8 +50,7 @@ final class TableReplica extends AbstractMap<Object, Object> {
   /** The hash is the exclusive or of the slots' hashes, so it does not depend on their order. */
   record Summary(int slotCount, long highHash, long lowHash) {
     static final Summary EMPTY = new Summary(0, 0, 0);
-    static final Codec<Summary> CODEC =
-        new VersionedCodec<>("a table", 1, Codecs.ofRecord(Summary.class));
+    static final Codec<Summary> CODEC = new VersionedCodec<>("a table", 1, Summary.class);
 
     Summary toggleSlot(Slot slot, int countChange) {
       UUID hash = UUID.nameUUIDFromBytes(Slot.CODEC.toByteArray(slot));

@@ -22,9 +22,9 @@ final class WorkingSetFormat {
   private static final Codec<List<PartListing>> LISTINGS =
       Codecs.ofList(Codecs.ofRecord(PartListing.class));
   static final ObjectFormat<Bytes> PART =
-      new ObjectFormat<>("a working set's part", VERSION, Codecs.BYTES);
+      new ObjectFormat<>("a working set's part", VERSION, _ -> Codecs.BYTES);
   static final ObjectFormat<List<PartListing>> DIRECTORY =
-      new ObjectFormat<>("a working set's directory", VERSION, LISTINGS);
+      new ObjectFormat<>("a working set's directory", VERSION, _ -> LISTINGS);
 
   private WorkingSetFormat() {}
 

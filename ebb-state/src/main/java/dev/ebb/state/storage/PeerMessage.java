@@ -1,14 +1,13 @@
 package dev.ebb.state.storage;
 
 import dev.ebb.api.codec.Bytes;
-import dev.ebb.api.codec.Codecs;
 import dev.ebb.cluster.io.ObjectRange;
 import dev.ebb.cluster.io.Protocol;
 import java.util.List;
 
 /** Reads of another worker's local files. The reader verifies the checksums. */
 public sealed interface PeerMessage {
-  Protocol<PeerMessage> PROTOCOL = new Protocol<>("state", 3, Codecs.ofSealed(PeerMessage.class));
+  Protocol<PeerMessage> PROTOCOL = new Protocol<>("state", 3, PeerMessage.class);
 
   int MAX_RANGE_COUNT = 128;
 

@@ -1,7 +1,6 @@
 package dev.ebb.worker.external;
 
 import dev.ebb.api.codec.Bytes;
-import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.external.ExternalValue;
 import dev.ebb.cluster.io.ObjectFormat;
 import dev.ebb.cluster.io.ObjectStore;
@@ -18,7 +17,7 @@ final class ExternalValueStore {
 
   private static final String PREFIX = "external-values/";
   private static final ObjectFormat<Entry> FORMAT =
-      new ObjectFormat<>("an external value", 1, Codecs.ofRecord(Entry.class));
+      new ObjectFormat<>("an external value", 1, Entry.class);
 
   /**
    * What calls see. The time only grows, and an entry with a value never changes, so any later

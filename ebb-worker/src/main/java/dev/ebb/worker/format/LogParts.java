@@ -3,11 +3,11 @@ package dev.ebb.worker.format;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Decoder;
-import dev.ebb.api.codec.DecodingException;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.api.codec.RevisionCodec;
 import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.TaskId;
+import dev.ebb.cluster.io.VersionedCodec;
 import dev.ebb.log.LogPart;
 import dev.ebb.worker.format.compat.Version4RecordDecoder;
 import java.util.ArrayList;
@@ -23,16 +23,15 @@ import java.util.function.UnaryOperator;
  * <p>A part is the format version, and then each record after its task's tag and its length.
  */
 public final class LogParts {
-  private static final int FORMAT_VERSION = 7;
-
   /** A larger part compresses no better. */
   private static final int FULL_PART_BYTES = 32 << 10;
 
   /** Such a record gets its own part, which spares the recoveries of the other tasks its bytes. */
   private static final int LARGE_RECORD_BYTES = 8 << 10;
 
-  private static final Codec<LogRecord> CODEC = createCodec(Revision.LATEST);
-  private static final Codec<LogRecord> VERSION_6_CODEC = createCodec(Revision.V3);
+  private static final VersionedCodec<LogRecord> FORMAT =
+      new VersionedCodec<>(
+          "a log part", 7, LogParts::createCodec, Map.of(6, createCodec(Revision.V3)::decode));
 
   private final UnaryOperator<Bytes> compressor;
   private final List<LogPart> parts = new ArrayList<>();
@@ -40,6 +39,7 @@ public final class LogParts {
   private Encoder separatePart = new Encoder();
   private Encoder scratch = new Encoder();
   private long openTag;
+  private int version = FORMAT.getWrittenVersion();
   private long sizeBytes;
 
   /** {@code compressor} is one of {@link Compression}. */
@@ -58,19 +58,21 @@ public final class LogParts {
     for (Bytes payload : payloads) {
       var decoder = new Decoder(Compression.decompress(payload));
       int version = decoder.readByte();
-      switch (version) {
-        case FORMAT_VERSION -> decodePart(decoder, CODEC, getTag(task), records);
-        case 6 -> decodePart(decoder, VERSION_6_CODEC, getTag(task), records);
-        case 4 -> records.add(Version4RecordDecoder.decodeRecord(decoder));
-        default ->
-            throw new DecodingException(
-                "log part has format version " + version + ", expected " + FORMAT_VERSION);
+      if (version == 4) {
+        records.add(Version4RecordDecoder.decodeRecord(decoder));
+      } else {
+        decodePart(decoder, version, getTag(task), records);
       }
     }
     return records;
   }
 
   public void addRecord(TaskId task, LogRecord record) {
+    int writtenVersion = FORMAT.getWrittenVersion();
+    if (writtenVersion != version) {
+      finishPart();
+      version = writtenVersion;
+    }
     long tag = getTag(task);
     Bytes encoded = encodeRecord(record);
     sizeBytes += encoded.length();
@@ -79,7 +81,7 @@ public final class LogParts {
       return;
     }
     if (openPart.getSize() == 0) {
-      openPart.writeByte(FORMAT_VERSION);
+      openPart.writeByte(version);
       openTag = tag;
     } else {
       openTag = LogPart.mergeTags(openTag, tag);
@@ -114,13 +116,13 @@ public final class LogParts {
 
   private Bytes encodeRecord(LogRecord record) {
     scratch.clear();
-    CODEC.encode(record, scratch);
+    FORMAT.getCodec(version).encode(record, scratch);
     return scratch.asBytes();
   }
 
   private void addSeparatePart(long tag, Bytes record) {
     separatePart.clear();
-    separatePart.writeByte(FORMAT_VERSION);
+    separatePart.writeByte(version);
     separatePart.writeVarLong(tag);
     separatePart.writeBytes(record);
     parts.add(new LogPart(tag, compressor.apply(separatePart.asBytes())));
@@ -144,13 +146,12 @@ public final class LogParts {
             BlockChangelog.createCodec(revision)));
   }
 
-  private static void decodePart(
-      Decoder part, Codec<LogRecord> codec, long tag, List<LogRecord> records) {
+  private static void decodePart(Decoder part, int version, long tag, List<LogRecord> records) {
     while (part.getRemaining() > 0) {
       long recordTag = part.readVarLong();
       Bytes encoded = part.readBytes();
       if (recordTag == tag) {
-        records.add(codec.decode(new Decoder(encoded)));
+        records.add(FORMAT.decodeContent(version, new Decoder(encoded)));
       }
     }
   }

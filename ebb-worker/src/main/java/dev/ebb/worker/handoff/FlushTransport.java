@@ -1,6 +1,5 @@
 package dev.ebb.worker.handoff;
 
-import dev.ebb.api.codec.Codecs;
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.control.ControlPlane;
@@ -30,7 +29,7 @@ public final class FlushTransport implements AutoCloseable {
   private record FlushMessage(TableFlusher.Request request, boolean isAnswer) {}
 
   private static final Protocol<FlushMessage> PROTOCOL =
-      new Protocol<>("table-flush", 1, Codecs.ofRecord(FlushMessage.class));
+      new Protocol<>("table-flush", 1, FlushMessage.class);
 
   private final EventLoop loop;
   private final Network network;

@@ -1,6 +1,5 @@
 package dev.ebb.worker.handoff;
 
-import dev.ebb.api.codec.Codecs;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.io.Protocol;
 import dev.ebb.cluster.trace.Trace;
@@ -9,8 +8,7 @@ import java.util.Map;
 
 /** The messages of one link, whose frames both sides number from 0. */
 sealed interface HandoffMessage {
-  Protocol<HandoffMessage> PROTOCOL =
-      new Protocol<>("handoff", 8, Codecs.ofSealed(HandoffMessage.class));
+  Protocol<HandoffMessage> PROTOCOL = new Protocol<>("handoff", 8, HandoffMessage.class);
 
   /** The id of a link whose acks no frame may carry. */
   long NO_LINK_ID = 0;

@@ -1,16 +1,14 @@
 package dev.ebb.worker.input;
 
 import dev.ebb.api.codec.Codec;
-import dev.ebb.api.codec.Codecs;
-import dev.ebb.api.codec.Decoder;
-import dev.ebb.api.codec.Encoder;
-import dev.ebb.api.compat.Revision;
+import dev.ebb.cluster.io.VersionedCodec;
 import dev.ebb.runtime.keyed.TaskState;
 import dev.ebb.state.StateUnavailableException;
 import dev.ebb.state.TaskStore;
 import dev.ebb.worker.format.Block;
 import dev.ebb.worker.format.BlockCodec;
 import dev.ebb.worker.format.SpillRange;
+import java.util.Map;
 
 /**
  * A queue of unprocessed blocks in a task's store. Whether a block is here or on the heap changes
@@ -21,24 +19,8 @@ final class SpilledBlocks {
   private static final int MAX_BLOCK_BYTES = TaskStore.MAX_VALUE_BYTES * 3 / 4;
   private static final int PRELOADED_BLOCK_COUNT = 64;
 
-  /** The form that the log has, after its revision. */
-  private static final class StoredBlockCodec implements Codec<Block> {
-    private final BlockCodec latestCodec = new BlockCodec(Revision.LATEST);
-
-    @Override
-    public void encode(Block block, Encoder encoder) {
-      Codecs.STRING.encode(Revision.LATEST.name(), encoder);
-      latestCodec.encode(block, encoder);
-    }
-
-    @Override
-    public Block decode(Decoder decoder) {
-      Revision revision = Revision.valueOf(Codecs.STRING.decode(decoder));
-      return (revision == Revision.LATEST ? latestCodec : new BlockCodec(revision)).decode(decoder);
-    }
-  }
-
-  private static final Codec<Block> CODEC = new StoredBlockCodec();
+  private static final Codec<Block> CODEC =
+      new VersionedCodec<>("a spilled block", 1, BlockCodec::new, Map.of());
 
   private final TaskState state;
   private SpillRange range;

@@ -1,6 +1,5 @@
 package dev.ebb.worker.ownership;
 
-import dev.ebb.api.codec.Codecs;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.io.ObjectFormat;
 import dev.ebb.cluster.io.ObjectStore;
@@ -19,7 +18,7 @@ record BundleEntry(TaskId task, int epoch, long round, Map<String, Long> bytesBy
   private record Index(List<BundleEntry> entries) {}
 
   private static final ObjectFormat<Index> FORMAT =
-      new ObjectFormat<>("the index of a bundle", 1, Codecs.ofRecord(Index.class));
+      new ObjectFormat<>("the index of a bundle", 1, Index.class);
 
   static byte[] encodeIndex(List<BundleEntry> entries) {
     return FORMAT.encode(new Index(entries));

@@ -1,6 +1,5 @@
 package dev.ebb.worker.ownership;
 
-import dev.ebb.api.codec.Codecs;
 import dev.ebb.cluster.io.ObjectFormat;
 import dev.ebb.cluster.io.ObjectRange;
 import dev.ebb.cluster.io.ObjectStore;
@@ -18,8 +17,7 @@ public record Manifest(TaskSnapshot snapshot, List<RunFile> runs, List<ObjectRan
   public static final Manifest EMPTY = new Manifest(TaskSnapshot.EMPTY, List.of());
 
   private static final ObjectFormat<Manifest> FORMAT =
-      new ObjectFormat<>(
-          "the manifest", 6, Codecs.ofRecord(Manifest.class), ManifestDecoders.BY_VERSION);
+      new ObjectFormat<>("the manifest", 6, Manifest.class, ManifestDecoders.BY_VERSION);
 
   public Manifest(TaskSnapshot snapshot, List<RunFile> runs) {
     this(snapshot, runs, List.of());

@@ -1,7 +1,6 @@
 package dev.ebb.worker.relay;
 
 import dev.ebb.api.codec.Bytes;
-import dev.ebb.api.codec.Codecs;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.io.Protocol;
 import java.util.List;
@@ -9,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What a worker sends to a neighbor on the grid. */
 sealed interface RelayMessage {
-  Protocol<RelayMessage> PROTOCOL = new Protocol<>("relay", 4, Codecs.ofSealed(RelayMessage.class));
+  Protocol<RelayMessage> PROTOCOL = new Protocol<>("relay", 4, RelayMessage.class);
 
   /**
    * The packets of all tunnels that cross one link. A bundle that has packets and a turn announces

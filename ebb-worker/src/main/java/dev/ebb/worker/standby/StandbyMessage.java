@@ -1,7 +1,6 @@
 package dev.ebb.worker.standby;
 
 import dev.ebb.api.codec.Bytes;
-import dev.ebb.api.codec.Codecs;
 import dev.ebb.cluster.Address;
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.control.Route;
@@ -16,8 +15,7 @@ import dev.ebb.worker.task.WarmUp;
  * connection carries a <em>stream</em> for each task, whose number it never uses again.
  */
 sealed interface StandbyMessage {
-  Protocol<StandbyMessage> PROTOCOL =
-      new Protocol<>("standby", 1, Codecs.ofSealed(StandbyMessage.class));
+  Protocol<StandbyMessage> PROTOCOL = new Protocol<>("standby", 1, StandbyMessage.class);
 
   long stream();
 

@@ -1,5 +1,6 @@
 package dev.ebb.worker.task;
 
+import dev.ebb.api.compat.FeatureLevel;
 import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.metadata.RecoveryOverride;
@@ -167,10 +168,10 @@ public final class Replay {
     return findChecksums(block) != null;
   }
 
-  /** Returns the revision that ran {@code block} according to the log, or else the latest. */
+  /** Returns the revision that ran {@code block} according to the log, or else the active one. */
   Revision getRevision(Block block) {
     LogRecord.Checksums checksums = findChecksums(block);
-    return checksums == null ? Revision.LATEST : checksums.revision();
+    return checksums == null ? FeatureLevel.getActive() : checksums.revision();
   }
 
   /** Returns null unless an earlier owner has logged the block's checksums. */

@@ -1,6 +1,5 @@
 package dev.ebb.worker.task;
 
-import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.control.TaskReport;
 import dev.ebb.cluster.metadata.FailedRecord;
@@ -663,7 +662,7 @@ public final class Task {
               binding.getVersion(),
               actual,
               callGuard.listSkippedCalls(),
-              Revision.LATEST,
+              executor.getRevision(),
               effects.finishBlock(block, binding::takeSnapshot)));
       if (effects.canOmitSlices() && block.hasSlice()) {
         inbox.replaceUnlogged(block.removeSliceRecords());

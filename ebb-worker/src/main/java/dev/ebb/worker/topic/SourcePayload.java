@@ -2,7 +2,6 @@ package dev.ebb.worker.topic;
 
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
-import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.cluster.io.VersionedCodec;
 import org.jspecify.annotations.Nullable;
@@ -10,8 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** The payload of a {@link ProducerBatch} from a source connector or an operator. */
 public sealed interface SourcePayload permits SourceBatch, RedriveBatch, DiscardBatch {
   /** Version 0 is a bare Kafka batch, which starts with a base offset of 0. */
-  Codec<SourcePayload> CODEC =
-      new VersionedCodec<>("a source's payload", 1, Codecs.ofSealed(SourcePayload.class));
+  Codec<SourcePayload> CODEC = new VersionedCodec<>("a source's payload", 1, SourcePayload.class);
 
   /**
    * Returns records for the input topic, in the form that the {@link BatchDecoder} reads, or none.

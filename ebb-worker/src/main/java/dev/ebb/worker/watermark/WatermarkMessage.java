@@ -1,6 +1,5 @@
 package dev.ebb.worker.watermark;
 
-import dev.ebb.api.codec.Codecs;
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.io.Protocol;
@@ -11,8 +10,7 @@ import java.util.List;
 
 /** The messages between a worker and the aggregator. Each replaces the one before it. */
 sealed interface WatermarkMessage {
-  Protocol<WatermarkMessage> PROTOCOL =
-      new Protocol<>("watermark", 1, Codecs.ofSealed(WatermarkMessage.class));
+  Protocol<WatermarkMessage> PROTOCOL = new Protocol<>("watermark", 1, WatermarkMessage.class);
 
   /** Each side repeats an unchanged message after this time. */
   long KEEPALIVE_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();

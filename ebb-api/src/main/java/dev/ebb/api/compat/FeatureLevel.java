@@ -1,0 +1,51 @@
+package dev.ebb.api.compat;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+
+/**
+ * The {@link Revision} whose formats and behavior this process uses, so that nodes of an earlier
+ * release understand it. A process starts at {@link #FIRST}, and follows the highest level that it
+ * has read. So it has the cluster's level before it handles data that needs that level. See
+ * journal/decisions/rolling-upgrades.md.
+ */
+public final class FeatureLevel {
+  /** Earlier revisions are only read. */
+  public static final Revision FIRST = Revision.V4;
+
+  /** The revisions from {@link #FIRST} on, which this release can write. */
+  public static final List<Revision> SUPPORTED =
+      Arrays.stream(Revision.values()).filter(revision -> !revision.isBefore(FIRST)).toList();
+
+  private static final AtomicReference<Revision> ACTIVE = new AtomicReference<>(FIRST);
+
+  private FeatureLevel() {}
+
+  public static Revision getActive() {
+    return ACTIVE.get();
+  }
+
+  /** Returns the revision to write in: that of the running block, if it can be written. */
+  public static Revision getWritten() {
+    Revision current = Revision.getCurrent();
+    return current.isBefore(FIRST) ? FIRST : current;
+  }
+
+  /**
+   * Raises this process's level to at least {@code level}, and returns the revision of {@code
+   * level}.
+   *
+   * @throws UnsupportedLevelException if only a later release has that level
+   */
+  public static Revision adopt(long level) {
+    if (level < FIRST.getNumber() || level > Revision.LATEST.getNumber()) {
+      throw new UnsupportedLevelException(level);
+    }
+    Revision revision = SUPPORTED.get((int) level - FIRST.getNumber());
+    if (getActive().isBefore(revision)) {
+      ACTIVE.updateAndGet(active -> active.isBefore(revision) ? revision : active);
+    }
+    return revision;
+  }
+}
