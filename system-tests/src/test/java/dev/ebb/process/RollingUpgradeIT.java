@@ -83,7 +83,7 @@ class RollingUpgradeIT {
     cluster.waitForText(3, "/ready", "feature level " + LEVEL);
     cluster.killCoordinator(3);
     startNode(3, "next.jar");
-    cluster.runCommand("bin/ebb", "backup", "backup", url);
+    cluster.runCommand("bin/ebb", "backup", "backup", "--store=store", url);
 
     assertThat(ReleasedCluster.awaitOutput(benchmark, outputFile)).contains("verdict: CORRECT");
   }
