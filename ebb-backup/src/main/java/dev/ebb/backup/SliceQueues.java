@@ -1,7 +1,8 @@
 package dev.ebb.backup;
 
 import dev.ebb.api.codec.Codec;
-import dev.ebb.api.codec.Codecs;
+import dev.ebb.api.codec.RevisionCodec;
+import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.worker.format.Input;
 import java.io.BufferedInputStream;
@@ -17,7 +18,8 @@ import java.util.Map;
 
 /** The slices that wait for each task. They are in files, since overdue timers can emit many. */
 final class SliceQueues {
-  private static final Codec<Input.Slice> CODEC = Codecs.ofRecord(Input.Slice.class);
+  private static final Codec<Input.Slice> CODEC =
+      new RevisionCodec<>(Input.Slice.class, Revision.LATEST);
 
   private final Path directory;
   private final Map<TaskId, Long> countsByTarget = new HashMap<>();

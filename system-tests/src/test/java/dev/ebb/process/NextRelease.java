@@ -55,8 +55,9 @@ final class NextRelease {
           "dev.ebb.worker.ownership.BundleEntry",
           "dev.ebb.worker.ownership.Manifest");
 
-  /** These are also stored without a version, so they cannot gain a component. */
-  private static final Set<String> FIXED_RECORDS = Set.of("Bytes");
+  /** Like the runtime's records, these are also stored without a version, so they cannot change. */
+  private static final Set<String> FIXED_RECORDS =
+      Set.of("TaskId", "ProducerPosition", "RecordFingerprint", "Count", "ObjectRange");
 
   private NextRelease() {}
 
@@ -98,7 +99,7 @@ final class NextRelease {
           .forEach(each -> addReachableTypes(each, types));
     } else if (type instanceof Class<?> raw
         && raw.getName().startsWith("dev.ebb.")
-        && !raw.getName().startsWith("dev.ebb.api.")
+        && !raw.getName().matches("dev\\.ebb\\.(api|runtime)\\..*")
         && !FIXED_RECORDS.contains(raw.getSimpleName())
         && types.add(raw)) {
       if (raw.isRecord()) {

@@ -58,7 +58,7 @@ final class ReleasedCluster implements AutoCloseable {
   }
 
   void startCoordinator(int id, String dataDirectory) throws IOException {
-    httpPorts.computeIfAbsent(id, _ -> FreePorts.findRange(1));
+    httpPorts.putIfAbsent(id, FreePorts.findRange(1));
     coordinators.put(
         id,
         startCommand(

@@ -16,7 +16,9 @@ import org.junit.jupiter.api.io.TempDir;
 class RollingUpgradeIT {
   private static final String LEVEL = Integer.toString(NextRelease.LEVEL);
 
-  @TempDir private Path directory;
+  @TempDir(cleanup = org.junit.jupiter.api.io.CleanupMode.ON_SUCCESS)
+  private Path directory;
+
   private ReleasedCluster cluster;
 
   @BeforeEach

@@ -108,7 +108,7 @@ final class CodecResolver {
     Supplier<CodecHandles> handles = deriveStoredComponent(component);
     if (revision == null && !FeatureLevel.FIRST.hasComponent(component)) {
       throw new IllegalArgumentException(
-          component
+          component.getDeclaringRecord().getName()
               + " depends on the feature level, so "
               + rootType
               + " needs a versioned format");

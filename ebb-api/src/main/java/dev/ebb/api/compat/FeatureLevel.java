@@ -32,20 +32,14 @@ public final class FeatureLevel {
     return current.isBefore(FIRST) ? FIRST : current;
   }
 
-  /**
-   * Raises this process's level to at least {@code level}, and returns the revision of {@code
-   * level}.
-   *
-   * @throws UnsupportedLevelException if only a later release has that level
-   */
-  public static Revision adopt(long level) {
-    if (level < FIRST.getNumber() || level > Revision.LATEST.getNumber()) {
-      throw new UnsupportedLevelException(level);
+  /** Raises this process's level to at least {@code level}, which this release must support. */
+  public static void adopt(int level) {
+    if (level > Revision.LATEST.getNumber()) {
+      throw new UnsupportedLevelException("the cluster", level);
     }
-    Revision revision = SUPPORTED.get((int) level - FIRST.getNumber());
-    if (getActive().isBefore(revision)) {
+    if (level > getActive().getNumber()) {
+      Revision revision = SUPPORTED.get(level - FIRST.getNumber());
       ACTIVE.updateAndGet(active -> active.isBefore(revision) ? revision : active);
     }
-    return revision;
   }
 }

@@ -4,9 +4,9 @@ import dev.ebb.api.codec.DecodingException;
 
 /** The input has a {@link FeatureLevel} that this release lacks. */
 public final class UnsupportedLevelException extends DecodingException {
-  UnsupportedLevelException(long level) {
+  public UnsupportedLevelException(String subject, long level) {
     super(
-        "the data has feature level %d, and this release supports up to %d; use a later release"
-            .formatted(level, Revision.LATEST.getNumber()));
+        "%s needs feature level %d, and this release supports up to %d; use a later release"
+            .formatted(subject, level, Revision.LATEST.getNumber()));
   }
 }

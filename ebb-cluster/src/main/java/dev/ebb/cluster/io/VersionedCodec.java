@@ -7,6 +7,7 @@ import dev.ebb.api.codec.Encoder;
 import dev.ebb.api.codec.RevisionCodec;
 import dev.ebb.api.compat.FeatureLevel;
 import dev.ebb.api.compat.Revision;
+import dev.ebb.api.compat.UnsupportedLevelException;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -75,8 +76,12 @@ public final class VersionedCodec<T> implements Codec<T> {
 
   /** Reads the content that follows {@code version}, and adopts its level. */
   public T decodeContent(long version, Decoder decoder) {
+    long level = version - firstVersion + FeatureLevel.FIRST.getNumber();
+    if (level > Revision.LATEST.getNumber()) {
+      throw new UnsupportedLevelException(formatName + " in format version " + version, level);
+    }
     if (version >= firstVersion) {
-      FeatureLevel.adopt(version - firstVersion + FeatureLevel.FIRST.getNumber());
+      FeatureLevel.adopt((int) level);
       return getCodec((int) version).decode(decoder);
     }
     Function<Decoder, T> earlierDecoder = earlierDecoders.get((int) version);

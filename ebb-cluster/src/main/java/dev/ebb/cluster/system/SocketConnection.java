@@ -152,7 +152,7 @@ final class SocketConnection<M> extends AbstractConnection<M> {
     try {
       message = endpoint.protocol().codec().decode(decoder);
     } catch (UnsupportedLevelException refusal) {
-      mismatches.recordMismatch("cannot read a peer's message: " + refusal.getMessage());
+      mismatches.recordMismatch(String.valueOf(refusal.getMessage()));
       abort();
       return;
     }
