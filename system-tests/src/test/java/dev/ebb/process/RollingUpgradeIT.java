@@ -16,8 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 class RollingUpgradeIT {
   private static final String LEVEL = Integer.toString(NextRelease.LEVEL);
 
-  @TempDir(cleanup = org.junit.jupiter.api.io.CleanupMode.ON_SUCCESS)
-  private Path directory;
+  @TempDir private Path directory;
 
   private ReleasedCluster cluster;
 
@@ -55,7 +54,7 @@ class RollingUpgradeIT {
             "--trucks=1000",
             "--rate=1000",
             "--warm-up=2s",
-            "--duration=100s");
+            "--duration=120s");
 
     cluster.stopCoordinator(2);
     startNode(2, "next.jar");
@@ -81,8 +80,14 @@ class RollingUpgradeIT {
     // Recoveries now read both levels.
     cluster.killCoordinator(3);
     installJar("earlier.jar");
-    cluster.startCoordinator(3, "empty");
-    cluster.waitForText(3, "/ready", "feature level " + LEVEL);
+    cluster.startCoordinator(3, "node-3");
+    await()
+        .atMost(EbbProcesses.TIMEOUT)
+        .untilAsserted(
+            () ->
+                assertThat(directory.resolve("node-3.log"))
+                    .content()
+                    .contains("needs feature level " + LEVEL));
     cluster.killCoordinator(3);
     startNode(3, "next.jar");
     cluster.runCommand("bin/ebb", "backup", "backup", "--store=store", url);

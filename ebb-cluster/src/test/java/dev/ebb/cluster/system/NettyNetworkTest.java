@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assumptions.assumeThat;
 
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codecs;
+import dev.ebb.api.compat.FeatureLevel;
+import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.Address;
+import dev.ebb.cluster.control.EchoMessage;
 import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.Connection;
 import dev.ebb.cluster.io.Network;
@@ -160,6 +163,21 @@ class NettyNetworkTest {
     assertThat(events.take()).isEqualTo(CLOSED);
     assertThat(server.findVersionMismatch().orElseThrow())
         .containsPattern("another release.*echo.2.*echo.1");
+  }
+
+  @Test
+  void namesTheFeatureLevelOfAnUnreadableMessage() throws InterruptedException {
+    int nextLevel = Revision.LATEST.getNumber() + 1;
+    server.listen(EchoMessage.PROTOCOL, serverLoop, (_, message) -> events.add(message));
+    var rawProtocol = new Protocol<>("probe", EchoMessage.PROTOCOL.version(), Codecs.BYTES);
+
+    // The length prefix takes the place of the level's index.
+    var message = Bytes.wrap(new byte[nextLevel - FeatureLevel.FIRST.getNumber()]);
+    connectAndSend(client, rawProtocol, List.of(message));
+
+    assertThat(takeEvent()).isEqualTo(CLOSED);
+    assertThat(server.findVersionMismatch().orElseThrow())
+        .contains("needs feature level " + nextLevel);
   }
 
   @Test
