@@ -8,7 +8,7 @@ import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.compat.FeatureLevel;
 import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.Address;
-import dev.ebb.cluster.control.EchoMessage;
+import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.Connection;
 import dev.ebb.cluster.io.Network;
@@ -168,8 +168,9 @@ class NettyNetworkTest {
   @Test
   void namesTheFeatureLevelOfAnUnreadableMessage() throws InterruptedException {
     int nextLevel = Revision.LATEST.getNumber() + 1;
-    server.listen(EchoMessage.PROTOCOL, serverLoop, (_, message) -> events.add(message));
-    var rawProtocol = new Protocol<>("probe", EchoMessage.PROTOCOL.version(), Codecs.BYTES);
+    server.listen(
+        new Protocol<>("ids", 1, NodeId.class), serverLoop, (_, message) -> events.add(message));
+    var rawProtocol = new Protocol<>("ids", 1, Codecs.BYTES);
 
     // The length prefix takes the place of the level's index.
     var message = Bytes.wrap(new byte[nextLevel - FeatureLevel.FIRST.getNumber()]);

@@ -272,6 +272,16 @@ class ClusterStateTest {
         .hasMessageContaining("format version 99");
   }
 
+  @Test
+  void changesTheFeatureLevelOnlyToOneThatAllNodesSupport() {
+    int level = state.getFeatureLevel();
+    assertAccepted(new Command.RaiseFeatureLevel(level));
+    assertThat(state.apply(new Command.RaiseFeatureLevel(level + 1)).toString())
+        .contains(C.node().toString(), "do not support");
+    assertThat(state.apply(new Command.RaiseFeatureLevel(level - 1)).isAccepted()).isFalse();
+    assertThat(state.getFeatureLevel()).isEqualTo(level);
+  }
+
   private Join createJoin(Incarnation incarnation, boolean isStandby) {
     Member previous = state.getMembership().getMember(incarnation.node());
     return new Join(
