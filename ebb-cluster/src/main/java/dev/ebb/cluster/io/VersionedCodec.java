@@ -76,6 +76,9 @@ public final class VersionedCodec<T> implements Codec<T> {
 
   /** Reads the content that follows {@code version}, and adopts its level. */
   public T decodeContent(long version, Decoder decoder) {
+    if (version < 0 || version > Short.MAX_VALUE) {
+      throw createUnknownVersion(version);
+    }
     long level = version - firstVersion + FeatureLevel.FIRST.getNumber();
     if (level > Revision.LATEST.getNumber()) {
       throw new UnsupportedLevelException(formatName + " in format version " + version, level);
@@ -86,8 +89,12 @@ public final class VersionedCodec<T> implements Codec<T> {
     }
     Function<Decoder, T> earlierDecoder = earlierDecoders.get((int) version);
     if (earlierDecoder == null) {
-      throw new DecodingException(formatName + " has the unknown format version " + version);
+      throw createUnknownVersion(version);
     }
     return earlierDecoder.apply(decoder);
+  }
+
+  private DecodingException createUnknownVersion(long version) {
+    return new DecodingException(formatName + " has the unknown format version " + version);
   }
 }
