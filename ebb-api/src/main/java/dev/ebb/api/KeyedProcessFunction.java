@@ -27,4 +27,11 @@ public interface KeyedProcessFunction<K, I, O> {
 
   /** Runs once for each timer, under the key that set it. */
   default void onTimer(long timeMs, KeyedContext<K, O> context) {}
+
+  /** Runs once for each timer of {@link KeyedContext#setProcessingTimeTimer}. */
+  default void onProcessingTimeTimer(long timeMs, KeyedContext<K, O> context) {
+    throw new IllegalStateException(
+        "the function has set a processing-time timer, but does not override"
+            + " onProcessingTimeTimer");
+  }
 }

@@ -38,12 +38,16 @@ public final class KeyedStream<K, T> extends Stream<T> {
   public <R, O> KeyedStream<K, O> process(
       String name, KeyedStream<K, R> right, TwoInputFunction<K, T, R, O> function, Codec<O> codec) {
     InvalidPipelineException.requireArgument(name, "function", function);
+    return markInputs(name, right).process(name, new TwoInputStages.Dispatcher<>(function), codec);
+  }
+
+  /** Returns the input of the stage {@code name}, which reads this stream and {@code right}. */
+  KeyedStream<K, Either> markInputs(String name, KeyedStream<K, ?> right) {
     Codec<Either> eitherCodec = Either.createCodec(getCodec(), right.getCodec());
     var marked =
         new ArrayList<>(TwoInputStages.markInputs(name, this, /* isLeft= */ true, eitherCodec));
     marked.addAll(TwoInputStages.markInputs(name, right, /* isLeft= */ false, eitherCodec));
-    return new KeyedStream<K, Either>(pipeline, List.copyOf(marked), keyType)
-        .process(name, new TwoInputStages.Dispatcher<>(function), codec);
+    return new KeyedStream<>(pipeline, List.copyOf(marked), keyType);
   }
 
   /**
@@ -65,12 +69,47 @@ public final class KeyedStream<K, T> extends Stream<T> {
   }
 
   /**
+   * Starts a join of the records that have the same key and whose event times are {@linkplain
+   * IntervalJoin#between close}. Both streams must have passed {@link #trackEventTime}.
+   */
+  public <R> IntervalJoin<K, T, R> intervalJoin(
+      KeyedStream<K, R> right,
+      ToLongFunction<T> timeSelector,
+      ToLongFunction<R> rightTimeSelector) {
+    return new IntervalJoin<>(
+        new JoinInput<>(this, timeSelector), new JoinInput<>(right, rightTimeSelector));
+  }
+
+  /**
+   * Starts a join of each record with the one of its key's {@code versions} that was valid at its
+   * event time. Both streams must have passed {@link #trackEventTime}.
+   */
+  public <R> TemporalJoin<K, T, R> temporalJoin(
+      KeyedStream<K, R> versions,
+      ToLongFunction<T> timeSelector,
+      ToLongFunction<R> rightTimeSelector) {
+    return new TemporalJoin<>(
+        new JoinInput<>(this, timeSelector),
+        new JoinInput<>(versions, rightTimeSelector),
+        _ -> false);
+  }
+
+  /**
+   * Starts a stage that drops a record if it has emitted one with the same key less than {@code
+   * within} earlier. As in {@link #join}, time for which the cluster holds the input back does not
+   * count.
+   */
+  public Deduplication<K, T> deduplicate(Duration within) {
+    return new Deduplication<>(this, within);
+  }
+
+  /**
    * Divides each key's records into windows. All of them must have passed {@link #trackEventTime}.
    *
    * @param timeSelector returns a record's event time, in milliseconds since 1970
    */
   public WindowedStream<K, T> window(Windows windows, ToLongFunction<T> timeSelector) {
-    return new WindowedStream<>(this, windows, timeSelector, null);
+    return new WindowedStream<>(this, windows, new RecordTiming<>(timeSelector, null));
   }
 
   /**

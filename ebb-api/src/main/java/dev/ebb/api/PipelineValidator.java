@@ -74,11 +74,12 @@ final class PipelineValidator {
 
   private static void validateLateOutput(Stage stage, List<Stage.Input> readers) {
     if (stage.operation() instanceof Stage.KeyedProcess(Object function)
-        && function instanceof WindowFunction<?, ?, ?> window) {
-      OutputTag<?> tag = window.lateTag();
-      if (tag != null && readers.stream().noneMatch(reader -> tag.equals(reader.tag()))) {
-        throw new InvalidPipelineException(
-            stage, "sends late records to side output '" + tag.name() + "', which has no reader");
+        && function instanceof EventTimeFunction<?, ?, ?> builtIn) {
+      for (OutputTag<?> tag : builtIn.listLateTags()) {
+        if (readers.stream().noneMatch(reader -> tag.equals(reader.tag()))) {
+          throw new InvalidPipelineException(
+              stage, "sends late records to side output '" + tag.name() + "', which has no reader");
+        }
       }
     }
   }
@@ -86,7 +87,8 @@ final class PipelineValidator {
   private static boolean hasOwnEffect(Stage stage) {
     return stage.operation() instanceof Stage.Sink
         || (stage.operation() instanceof Stage.KeyedProcess(Object function)
-            && !(function instanceof WindowFunction<?, ?, ?>));
+            && !(function instanceof EventTimeFunction<?, ?, ?>)
+            && !(function instanceof Deduplication.ArrivalDeduplicator<?, ?, ?>));
   }
 
   private static void validateSideOutputs(Stage stage, List<Stage.Input> readers) {

@@ -42,7 +42,20 @@ public record Stage(
     void skipWindow(long endMs, KeyedContext<?, ?> context);
   }
 
-  /** The function of a {@link KeyedProcess} that may be a {@link KeyedStream#join}. */
+  /** The function of a {@link KeyedProcess} that says more about its use of time. */
+  public interface TimingProvider {
+    /** See {@link Stage#describeTiming}. */
+    String describeTiming();
+
+    /** Returns how far the event times in its outputs may precede the watermark. */
+    default long getOutputDelayMs() {
+      return 0;
+    }
+  }
+
+  /**
+   * The function of a {@link KeyedProcess} whose state may expire as in {@link KeyedStream#join}.
+   */
   public interface JoinProvider {
     boolean isJoin();
   }
@@ -125,11 +138,19 @@ public record Stage(
 
   /** Returns what the times of this stage's timers mean, which a new version must not change. */
   public String describeTiming() {
-    Windows windows = findWindows();
-    if (windows != null) {
-      return "windows " + windows;
+    if (operation instanceof KeyedProcess(Object function)
+        && function instanceof TimingProvider provider) {
+      return provider.describeTiming();
     }
     return usesEventTime() ? "event time" : "task time";
+  }
+
+  /** See {@link TimingProvider#getOutputDelayMs}. */
+  public long getOutputDelayMs() {
+    return operation instanceof KeyedProcess(Object function)
+            && function instanceof TimingProvider provider
+        ? provider.getOutputDelayMs()
+        : 0;
   }
 
   @SuppressWarnings({"unchecked", "TypeParameterUnusedInFormals", "NullAway"}) // Null stays null.

@@ -148,6 +148,10 @@ public sealed class Stream<T> permits KeyedStream {
           "side output '" + tag.name() + "' must be taken from one stage, not from a union");
     }
     Stage upstream = pipeline.getStages().get(inputs.getFirst().upstreamIndex());
+    if (upstream.operation() instanceof Stage.FlatMap(Object function)
+        && function instanceof JoinInput.Joiner) {
+      upstream = pipeline.getStages().get(upstream.inputs().getFirst().upstreamIndex());
+    }
     return new Stream<>(pipeline, List.of(Stage.Input.of(upstream, tag, tag.codec())));
   }
 

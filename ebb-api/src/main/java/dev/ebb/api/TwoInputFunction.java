@@ -15,4 +15,11 @@ public interface TwoInputFunction<K, L, R, O> {
   }
 
   default void onTimer(long timeMs, KeyedContext<K, O> context) {}
+
+  /** See {@link KeyedProcessFunction#onProcessingTimeTimer}. */
+  default void onProcessingTimeTimer(long timeMs, KeyedContext<K, O> context) {
+    throw new IllegalStateException(
+        "the function has set a processing-time timer, but does not override"
+            + " onProcessingTimeTimer");
+  }
 }

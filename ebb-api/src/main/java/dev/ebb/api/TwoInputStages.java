@@ -63,6 +63,11 @@ final class TwoInputStages {
     public void onTimer(long timeMs, KeyedContext<K, O> context) {
       function.onTimer(timeMs, context);
     }
+
+    @Override
+    public void onProcessingTimeTimer(long timeMs, KeyedContext<K, O> context) {
+      function.onProcessingTimeTimer(timeMs, context);
+    }
   }
 
   /** Pairs each record with the other input's records that have not expired. */

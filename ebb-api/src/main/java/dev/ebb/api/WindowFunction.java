@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
-import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,27 +15,24 @@ import org.jspecify.annotations.Nullable;
  */
 record WindowFunction<K, T, A>(
     Windows windows,
-    ToLongFunction<T> timeSelector,
+    RecordTiming<T> timing,
     Function<T, A> mapper,
     BinaryOperator<A> merger,
-    MapState.Descriptor<Window, A> aggregates,
-    @Nullable OutputTag<T> lateTag)
-    implements KeyedProcessFunction<K, T, WindowResult<K, A>>, Stage.WindowProvider {
-  /** The end of the year 9999. A larger time is in another unit than milliseconds. */
-  private static final long MAX_TIME_MS = 253_402_300_799_999L;
+    MapState.Descriptor<Window, A> aggregates)
+    implements EventTimeFunction<K, T, WindowResult<K, A>>, Stage.WindowProvider {
+  @Override
+  public String describeTiming() {
+    return "windows " + windows;
+  }
 
   @Override
-  public boolean usesEventTime() {
-    return true;
+  public List<OutputTag<?>> listLateTags() {
+    return timing.streamLateTags().toList();
   }
 
   @Override
   public void process(T record, KeyedContext<K, WindowResult<K, A>> context) {
-    long timeMs = timeSelector.applyAsLong(record);
-    if (timeMs < 0 || timeMs > MAX_TIME_MS) {
-      throw new IllegalArgumentException(
-          "event time " + timeMs + " is not in milliseconds from 1970 to 9999");
-    }
+    long timeMs = timing.selectTimeMs(record);
     switch (windows) {
       case Windows.Sliding sliding -> addToSlidingWindows(record, timeMs, sliding, context);
       case Windows.Sessions(long gapMs) -> addToSession(record, timeMs, gapMs, context);
@@ -92,7 +88,7 @@ record WindowFunction<K, T, A>(
       T record, long timeMs, Windows.Sliding sliding, KeyedContext<K, ?> context) {
     long firstEndMs = SlidingPanes.getFirstEndMs(sliding, timeMs);
     if (firstEndMs <= context.getWatermarkMs()) {
-      rejectLateRecord(record, timeMs, context);
+      timing.rejectLateRecord(record, timeMs, context);
       return;
     }
     MapState<Window, A> state = context.getState(aggregates);
@@ -117,7 +113,7 @@ record WindowFunction<K, T, A>(
 
   private void addToSession(T record, long timeMs, long gapMs, KeyedContext<K, ?> context) {
     if (timeMs < context.getWatermarkMs()) {
-      rejectLateRecord(record, timeMs, context);
+      timing.rejectLateRecord(record, timeMs, context);
       return;
     }
     MapState<Window, A> state = context.getState(aggregates);
@@ -135,13 +131,5 @@ record WindowFunction<K, T, A>(
     }
     state.put(merged, aggregate);
     context.setTimer(merged.endMs());
-  }
-
-  private void rejectLateRecord(T record, long timeMs, KeyedContext<K, ?> context) {
-    if (lateTag == null) {
-      throw new LateRecordException(timeMs, context.getWatermarkMs());
-    }
-    context.incrementCounter(LateRecordException.COUNTER_NAME, 1);
-    context.emit(lateTag, record);
   }
 }

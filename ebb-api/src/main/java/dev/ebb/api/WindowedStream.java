@@ -3,35 +3,44 @@ package dev.ebb.api;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.state.MapState;
+import java.time.Duration;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
-import java.util.function.ToLongFunction;
-import org.jspecify.annotations.Nullable;
 
 /** A keyed stream that is divided into windows, before {@link #aggregate} adds its stage. */
 public final class WindowedStream<K, T> {
   /** Each window merges that many panes, and a single record gives that many results. */
   private static final int MAX_WINDOWS_PER_RECORD = 1000;
 
-  private final KeyedStream<K, T> stream;
-  private final Windows windows;
-  private final ToLongFunction<T> timeSelector;
-  private final @Nullable OutputTag<T> lateTag;
+  final KeyedStream<K, T> stream;
+  final Windows windows;
+  final RecordTiming<T> timing;
 
-  WindowedStream(
-      KeyedStream<K, T> stream,
-      Windows windows,
-      ToLongFunction<T> timeSelector,
-      @Nullable OutputTag<T> lateTag) {
+  WindowedStream(KeyedStream<K, T> stream, Windows windows, RecordTiming<T> timing) {
     this.stream = stream;
     this.windows = windows;
-    this.timeSelector = timeSelector;
-    this.lateTag = lateTag;
+    this.timing = timing;
   }
 
   /** Sends late records to a side output of the stage. They otherwise become dead letters. */
   public WindowedStream<K, T> sendLateTo(OutputTag<T> tag) {
-    return new WindowedStream<>(stream, windows, timeSelector, tag);
+    return new WindowedStream<>(stream, windows, timing.withLateTag(tag));
+  }
+
+  /**
+   * Accepts records for {@code lateness} longer than the watermark would. Each that arrives after
+   * its window's end emits an update at once.
+   */
+  public UpdatingWindowedStream<K, T> allowLateness(Duration lateness) {
+    return new UpdatingWindowedStream<>(this).allowLateness(lateness);
+  }
+
+  /**
+   * Also emits the open windows that have changed, at most {@code interval} of processing time
+   * after a record, and for each key no more often.
+   */
+  public UpdatingWindowedStream<K, T> emitEvery(Duration interval) {
+    return new UpdatingWindowedStream<>(this).emitEvery(interval);
   }
 
   /**
@@ -43,19 +52,20 @@ public final class WindowedStream<K, T> {
    */
   public <A> KeyedStream<K, WindowResult<K, A>> aggregate(
       String name, Function<T, A> mapper, BinaryOperator<A> merger, Codec<A> codec) {
-    InvalidPipelineException.requireArgument(name, "timeSelector", timeSelector);
-    InvalidPipelineException.requireArgument(name, "mapper", mapper);
-    InvalidPipelineException.requireArgument(name, "merger", merger);
-    InvalidPipelineException.requireArgument(name, "codec", codec);
-    validateWindows(name);
+    validateArguments(name, mapper, merger, codec);
     var aggregates = new MapState.Descriptor<>("windows", Codecs.ofRecord(Window.class), codec);
     return stream.process(
         name,
-        new WindowFunction<>(windows, timeSelector, mapper, merger, aggregates, lateTag),
+        new WindowFunction<>(windows, timing, mapper, merger, aggregates),
         WindowResult.createCodec(stream.getKeyType().codec(), codec));
   }
 
-  private void validateWindows(String name) {
+  <A> void validateArguments(
+      String name, Function<T, A> mapper, BinaryOperator<A> merger, Codec<A> codec) {
+    InvalidPipelineException.requireArgument(name, "timeSelector", timing.timeSelector());
+    InvalidPipelineException.requireArgument(name, "mapper", mapper);
+    InvalidPipelineException.requireArgument(name, "merger", merger);
+    InvalidPipelineException.requireArgument(name, "codec", codec);
     boolean isValid =
         switch (windows) {
           case Windows.Sliding(long sizeMs, long slideMs) ->

@@ -4,6 +4,7 @@ import dev.ebb.api.KeyedContext;
 import dev.ebb.api.state.BlobState;
 import dev.ebb.api.state.ListState;
 import dev.ebb.api.state.MapState;
+import dev.ebb.api.state.SortedMapState;
 import dev.ebb.api.state.ValueState;
 import java.util.function.UnaryOperator;
 
@@ -43,6 +44,15 @@ final class CheckedKeyedContext extends CheckedContext implements KeyedContext<O
   }
 
   @Override
+  public <M, V> SortedMapState<M, V> getState(SortedMapState.Descriptor<M, V> state) {
+    return context.getState(
+        new SortedMapState.Descriptor<>(
+            state.name(),
+            checkCodec(state.keyCodec(), "the keys in state", state.name()),
+            checkCodec(state.valueCodec(), "state", state.name())));
+  }
+
+  @Override
   public <V> ListState<V> getState(ListState.Descriptor<V> state) {
     return context.getState(
         new ListState.Descriptor<>(
@@ -71,5 +81,15 @@ final class CheckedKeyedContext extends CheckedContext implements KeyedContext<O
   @Override
   public void deleteTimer(long timeMs) {
     context.deleteTimer(timeMs);
+  }
+
+  @Override
+  public void setProcessingTimeTimer(long timeMs) {
+    context.setProcessingTimeTimer(timeMs);
+  }
+
+  @Override
+  public void deleteProcessingTimeTimer(long timeMs) {
+    context.deleteProcessingTimeTimer(timeMs);
   }
 }

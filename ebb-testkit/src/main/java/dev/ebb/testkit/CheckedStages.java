@@ -129,7 +129,18 @@ final class CheckedStages {
       UnaryOperator<Object> outputCheck)
       implements KeyedProcessFunction<Object, Object, Object>,
           Stage.WindowProvider,
+          Stage.TimingProvider,
           Stage.JoinProvider {
+    @Override
+    public String describeTiming() {
+      return stage.describeTiming();
+    }
+
+    @Override
+    public long getOutputDelayMs() {
+      return stage.getOutputDelayMs();
+    }
+
     @Override
     public boolean isJoin() {
       return stage.isJoin();
@@ -165,6 +176,11 @@ final class CheckedStages {
     @Override
     public void onTimer(long timeMs, KeyedContext<Object, Object> context) {
       function.onTimer(timeMs, wrapContext(context));
+    }
+
+    @Override
+    public void onProcessingTimeTimer(long timeMs, KeyedContext<Object, Object> context) {
+      function.onProcessingTimeTimer(timeMs, wrapContext(context));
     }
 
     private KeyedContext<Object, Object> wrapContext(KeyedContext<Object, Object> context) {

@@ -16,6 +16,7 @@ import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.state.BlobState;
 import dev.ebb.api.state.ListState;
 import dev.ebb.api.state.MapState;
+import dev.ebb.api.state.SortedMapState;
 import dev.ebb.api.state.ValueState;
 import java.time.Duration;
 import java.util.Collections;
@@ -62,15 +63,19 @@ final class RandomPipeline {
     boolean hasJoin = false;
     for (int index = 0; index < STAGE_COUNT; index++) {
       // A second join, or padding after the first, can make gigabytes of state.
-      int kind = random.nextInt(hasJoin ? 8 : 10);
-      hasJoin |= kind == 8;
+      int kind = random.nextInt(hasJoin ? 11 : 14);
+      hasJoin |= kind == 11 || kind == 12;
       String name = "stage-" + index;
       items =
           switch (kind) {
             case 0, 1, 2, 3 -> addStatefulStage(name, items, random);
             case 4, 5, 6 -> addWindow(name, items, random);
             case 7 -> keyByHash(items);
-            case 8 -> addJoin(name, items);
+            case 8 -> addUpdatingWindow(name, items, random);
+            case 9 -> addDeduplication(name, items, random);
+            case 10 -> addTemporalJoin(name, items);
+            case 11 -> addJoin(name, items);
+            case 12 -> addIntervalJoin(name, items, random);
             default -> addPadding(name, items);
           };
     }
@@ -99,32 +104,100 @@ final class RandomPipeline {
     return outputs;
   }
 
+  private static Windows drawWindows(RandomGenerator random) {
+    Duration size = Duration.ofMillis(random.nextInt(10, 90));
+    return switch (random.nextInt(3)) {
+      case 0 -> Windows.tumbling(size);
+      case 1 -> Windows.sliding(size.multipliedBy(2), size);
+      default -> Windows.session(size);
+    };
+  }
+
   private static KeyedStream<Long, Item> addWindow(
       String name, KeyedStream<Long, Item> items, RandomGenerator random) {
-    Duration size = Duration.ofMillis(random.nextInt(10, 90));
-    Windows windows =
-        switch (random.nextInt(3)) {
-          case 0 -> Windows.tumbling(size);
-          case 1 -> Windows.sliding(size.multipliedBy(2), size);
-          default -> Windows.session(size);
-        };
     var results =
         items
-            .window(windows, Item::timeMs)
+            .window(drawWindows(random), Item::timeMs)
             .sendLateTo(LATE)
             .aggregate(name, Item::hash, Long::sum, Codecs.LONG);
+    return sinkLateItems(name, results)
+        .map(
+            name + "-item",
+            result ->
+                new Item(result.window().startMs(), result.key(), Bytes.EMPTY).mix(result.value()),
+            ITEM);
+  }
+
+  private static KeyedStream<Long, Item> addUpdatingWindow(
+      String name, KeyedStream<Long, Item> items, RandomGenerator random) {
+    var updates =
+        items
+            .window(drawWindows(random), Item::timeMs)
+            .allowLateness(Duration.ofMillis(random.nextInt(300)))
+            .emitEvery(Duration.ofMillis(random.nextInt(1, 300)))
+            .sendLateTo(LATE)
+            .aggregate(name, Item::hash, Long::sum, Codecs.LONG);
+    return sinkLateItems(name, updates)
+        .map(
+            name + "-item",
+            update ->
+                new Item(update.window().startMs(), update.key(), Bytes.EMPTY).mix(update.value()),
+            ITEM);
+  }
+
+  private static KeyedStream<Long, Item> addDeduplication(
+      String name, KeyedStream<Long, Item> items, RandomGenerator random) {
+    var deduplication =
+        items
+            .deduplicate(Duration.ofMillis(random.nextInt(1, 500)))
+            .byId(item -> item.hash % 7, Codecs.LONG);
+    return random.nextBoolean()
+        ? deduplication.keepFirst(name)
+        : sinkLateItems(
+            name, deduplication.inEventTime(Item::timeMs).sendLateTo(LATE).keepFirst(name));
+  }
+
+  private static KeyedStream<Long, Item> addTemporalJoin(
+      String name, KeyedStream<Long, Item> items) {
+    return sinkLateItems(
+        name,
+        items
+            .temporalJoin(selectRareItems(name, items), Item::timeMs, Item::timeMs)
+            .deleteWhen(version -> version.hash % 7 == 0)
+            .sendLateTo(LATE)
+            .leftJoin(name, (left, right) -> left.mix(right == null ? 0 : right.hash), ITEM));
+  }
+
+  private static KeyedStream<Long, Item> addIntervalJoin(
+      String name, KeyedStream<Long, Item> items, RandomGenerator random) {
+    var join =
+        items
+            .intervalJoin(selectRareItems(name, items), Item::timeMs, Item::timeMs)
+            .between(
+                Duration.ofMillis(-random.nextInt(200)), Duration.ofMillis(random.nextInt(200)))
+            .sendLateLeftTo(LATE)
+            .sendLateRightTo(LATE);
+    return sinkLateItems(
+        name,
+        random.nextBoolean()
+            ? join.innerJoin(name, (left, right) -> left.mix(right.hash), ITEM)
+            : join.leftJoin(name, (left, right) -> left.mix(right == null ? 0 : right.hash), ITEM));
+  }
+
+  private static <T> KeyedStream<Long, T> sinkLateItems(String name, KeyedStream<Long, T> results) {
     results.getSideOutput(LATE).sinkTo("late-" + name, _ -> Format.TEXT.toMessage("late"));
-    return results.map(
-        name + "-item",
-        result ->
-            new Item(result.window().startMs(), result.key(), Bytes.EMPTY).mix(result.value()),
-        ITEM);
+    return results;
+  }
+
+  private static KeyedStream<Long, Item> selectRareItems(
+      String name, KeyedStream<Long, Item> items) {
+    return items.filter(name + "-rare", item -> item.hash / KEY_COUNT % 8 == 0);
   }
 
   private static KeyedStream<Long, Item> addJoin(String name, KeyedStream<Long, Item> items) {
     return items.join(
         name,
-        items.filter(name + "-rare", item -> item.hash / KEY_COUNT % 8 == 0),
+        selectRareItems(name, items),
         Duration.ofMillis(400),
         (left, right) -> left.mix(right.hash),
         ITEM);
@@ -156,6 +229,8 @@ final class RandomPipeline {
       implements KeyedProcessFunction<Long, Item, Item> {
     private static final MapState.Descriptor<Long, Item> ITEMS_BY_TIMER =
         new MapState.Descriptor<>("items-by-timer", Codecs.LONG, ITEM);
+    private static final SortedMapState.Descriptor<Long, Boolean> PROCESSING_TIMES =
+        new SortedMapState.Descriptor<>("processing-times", Codecs.LONG, Codecs.BOOLEAN);
 
     Stateful(boolean usesEventTime, Duration ttl) {
       this(
@@ -170,6 +245,9 @@ final class RandomPipeline {
     public void process(Item item, KeyedContext<Long, Item> context) {
       Item mixed = item.mix(updateStates(item.hash, context));
       RandomGenerator random = context.getRandom();
+      if (random.nextInt(8) == 0) {
+        setProcessingTimeTimer(context.getTimeMs() + random.nextInt(-50, 600), context);
+      }
       long timeMs = (usesEventTime ? item.timeMs : context.getTimeMs()) + random.nextInt(-50, 600);
       switch (random.nextInt(4)) {
         case 0, 1 -> setTimer(Math.max(0, timeMs), mixed, context);
@@ -198,6 +276,28 @@ final class RandomPipeline {
       } else {
         context.emit(mixed);
       }
+    }
+
+    @Override
+    public void onProcessingTimeTimer(long timeMs, KeyedContext<Long, Item> context) {
+      SortedMapState<Long, Boolean> times = context.getState(PROCESSING_TIMES);
+      if (!Objects.equals(times.getFirstKey(), timeMs) || timeMs > context.getTimeMs()) {
+        throw new IllegalStateException("processing-time timer " + timeMs + " has fired too early");
+      }
+      times.remove(timeMs);
+      context.emit(TIMERS, "end");
+      updateStates(usesEventTime ? context.getWatermarkMs() : timeMs, context);
+      if (context.getRandom().nextBoolean()) {
+        setProcessingTimeTimer(timeMs + context.getRandom().nextInt(1, 300), context);
+      }
+    }
+
+    private static void setProcessingTimeTimer(long timeMs, KeyedContext<Long, Item> context) {
+      if (context.getState(PROCESSING_TIMES).get(timeMs) == null) {
+        context.emit(TIMERS, "set");
+      }
+      context.getState(PROCESSING_TIMES).put(timeMs, true);
+      context.setProcessingTimeTimer(timeMs);
     }
 
     private static void setTimer(long timeMs, Item item, KeyedContext<Long, Item> context) {

@@ -6,7 +6,7 @@ public final class UnsupportedTypeException extends IllegalArgumentException {
     this(path, problem, "use another type, make the field transient, or write a codec");
   }
 
-  UnsupportedTypeException(String path, String problem, String remedy) {
+  public UnsupportedTypeException(String path, String problem, String remedy) {
     super("cannot store %s: %s; %s".formatted(path, problem, remedy));
   }
 }

@@ -7,6 +7,7 @@ import dev.ebb.api.codec.Schema;
 import dev.ebb.api.state.BlobState;
 import dev.ebb.api.state.ListState;
 import dev.ebb.api.state.MapState;
+import dev.ebb.api.state.SortedMapState;
 import dev.ebb.api.state.ValueState;
 import dev.ebb.cluster.metadata.Layout.StateDescriptor;
 import dev.ebb.runtime.graph.Edge;
@@ -163,6 +164,8 @@ public final class FormatComparison {
         addKey("map", map.name(), stage, map.keyCodec());
         addValue(Role.STATE, "map", map.name(), stage, map.valueCodec());
       }
+      case SortedMapState.Descriptor<?, ?> map ->
+          addValue(Role.STATE, "sorted", map.name(), stage, map.valueCodec());
       case BlobState.Descriptor<?> blobs -> addKey("blob", blobs.name(), stage, blobs.nameCodec());
       default -> throw new IllegalArgumentException(descriptor + " is not a state descriptor");
     }

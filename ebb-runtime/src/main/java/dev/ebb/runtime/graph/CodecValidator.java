@@ -9,8 +9,10 @@ import dev.ebb.api.compat.LegacyForm;
 import dev.ebb.api.state.BlobState;
 import dev.ebb.api.state.ListState;
 import dev.ebb.api.state.MapState;
+import dev.ebb.api.state.SortedMapState;
 import dev.ebb.api.state.ValueState;
 import dev.ebb.runtime.schema.KeyCodecCheck;
+import dev.ebb.runtime.schema.OrderedEncoding;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
@@ -51,6 +53,11 @@ public final class CodecValidator {
           requireSupport(subjects.apply(list.name()), list.codec()::getSchema);
       case MapState.Descriptor<?, ?> map -> {
         validateKey("the key of " + subjects.apply(map.name()), map.keyCodec());
+        requireSupport(subjects.apply(map.name()), map.valueCodec()::getSchema);
+      }
+      case SortedMapState.Descriptor<?, ?> map -> {
+        requireSupport(
+            subjects.apply(map.name()), () -> OrderedEncoding.of(map.keyCodec().getSchema()));
         requireSupport(subjects.apply(map.name()), map.valueCodec()::getSchema);
       }
       case BlobState.Descriptor<?> blobs ->

@@ -9,6 +9,7 @@ import dev.ebb.api.codec.Schema;
 import dev.ebb.api.state.BlobState;
 import dev.ebb.api.state.ListState;
 import dev.ebb.api.state.MapState;
+import dev.ebb.api.state.SortedMapState;
 import dev.ebb.api.state.ValueState;
 import dev.ebb.cluster.metadata.Deployment;
 import dev.ebb.cluster.metadata.Layout;
@@ -335,6 +336,8 @@ public final class LayoutBuilder {
           describeState("list", list.name(), null, list.codec(), list.ttl());
       case MapState.Descriptor<?, ?> map ->
           describeState("map", map.name(), map.keyCodec(), map.valueCodec(), map.ttl());
+      case SortedMapState.Descriptor<?, ?> map ->
+          describeState("sorted", map.name(), map.keyCodec(), map.valueCodec(), null);
       case BlobState.Descriptor<?> blobs ->
           describeState("blob", blobs.name(), blobs.nameCodec(), Codecs.BYTES, blobs.ttl());
       default -> throw new IllegalArgumentException(descriptor + " is not a state descriptor");

@@ -4,6 +4,7 @@ import dev.ebb.api.Stage;
 import dev.ebb.api.state.BlobState;
 import dev.ebb.api.state.ListState;
 import dev.ebb.api.state.MapState;
+import dev.ebb.api.state.SortedMapState;
 import dev.ebb.api.state.ValueState;
 import dev.ebb.cluster.metadata.Layout.StateDescriptor;
 import java.util.HashMap;
@@ -61,6 +62,7 @@ public final class StageStates {
       case ValueState.Descriptor<?> value -> StateDescriptor.formatName("value", value.name());
       case ListState.Descriptor<?> list -> StateDescriptor.formatName("list", list.name());
       case MapState.Descriptor<?, ?> map -> StateDescriptor.formatName("map", map.name());
+      case SortedMapState.Descriptor<?, ?> map -> StateDescriptor.formatName("sorted", map.name());
       case BlobState.Descriptor<?> blobs -> StateDescriptor.formatName("blob", blobs.name());
       default -> throw new IllegalArgumentException(descriptor + " is not a state descriptor");
     };

@@ -5,6 +5,7 @@ import dev.ebb.api.codec.Codec;
 import dev.ebb.api.state.BlobState;
 import dev.ebb.api.state.ListState;
 import dev.ebb.api.state.MapState;
+import dev.ebb.api.state.SortedMapState;
 import dev.ebb.api.state.ValueState;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.CodeElement;
@@ -54,6 +55,7 @@ public final class StateFinder {
           ValueState.Descriptor.class, "value",
           ListState.Descriptor.class, "list",
           MapState.Descriptor.class, "map",
+          SortedMapState.Descriptor.class, "sorted",
           BlobState.Descriptor.class, "blob");
   static final Set<Class<?>> DESCRIPTOR_TYPES = KINDS_BY_DESCRIPTOR_TYPE.keySet();
 

@@ -48,7 +48,7 @@ public final class EntryResharder {
   }
 
   private static final Set<String> KEYED_KINDS =
-      Set.of("values", "value", "map", "list", "blob", "timers-value");
+      Set.of("values", "value", "map", "sorted", "list", "blob", "timers-value");
 
   private final TaskState state;
   private final KeyType<Object> keyType;
@@ -137,6 +137,7 @@ public final class EntryResharder {
       }
       case "value",
           "map",
+          "sorted",
           "list",
           "blob",
           "ttl",

@@ -5,6 +5,7 @@ import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.api.state.BlobState;
 import dev.ebb.api.state.ListState;
 import dev.ebb.api.state.MapState;
+import dev.ebb.api.state.SortedMapState;
 import dev.ebb.api.state.ValueState;
 import dev.ebb.runtime.keyed.compat.QueuedTtlStates;
 import dev.ebb.runtime.keyed.compat.SlottedMap;
@@ -76,6 +77,13 @@ record HandleFactory(
         new LazyHandle<>(state.getTable(named.tableName()), () -> slotted.apply(null)),
         new HashedMap<>(openExpiringTable(tableName), keyCodec, valueCodec, ttl),
         ttl);
+  }
+
+  <M, V> SortedMapState<M, V> createHandle(SortedMapState.Descriptor<M, V> descriptor) {
+    String tableName = getTableName("sorted", descriptor.name());
+    state.getSchemas().checkKeyCodec(tableName, descriptor.keyCodec());
+    return new StoredSortedMap<>(
+        openTable(tableName), descriptor.keyCodec(), addTag(tableName, descriptor.valueCodec()));
   }
 
   <V> ListState<V> createHandle(ListState.Descriptor<V> descriptor) {

@@ -4,6 +4,7 @@ import dev.ebb.api.codec.Schema;
 import dev.ebb.api.state.BlobState;
 import dev.ebb.api.state.ListState;
 import dev.ebb.api.state.MapState;
+import dev.ebb.api.state.SortedMapState;
 import dev.ebb.api.state.StatePrefetcher;
 import dev.ebb.api.state.ValueState;
 import dev.ebb.state.StateUnavailableException;
@@ -35,6 +36,13 @@ public final class StageState implements StatePrefetcher {
 
   public <M, V> MapState<M, V> getHandle(MapState.Descriptor<M, V> descriptor) {
     MapState<M, V> handle = handles.findHandle(descriptor);
+    return handle != null
+        ? handle
+        : handles.addHandle(descriptor, factory.createHandle(descriptor));
+  }
+
+  public <M, V> SortedMapState<M, V> getHandle(SortedMapState.Descriptor<M, V> descriptor) {
+    SortedMapState<M, V> handle = handles.findHandle(descriptor);
     return handle != null
         ? handle
         : handles.addHandle(descriptor, factory.createHandle(descriptor));

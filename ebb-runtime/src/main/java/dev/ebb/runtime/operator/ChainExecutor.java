@@ -586,7 +586,7 @@ public final class ChainExecutor {
         return true;
       }
       for (Operator operator : operators) {
-        if (operator.getWakeupTimeMs() <= dueMs && operator.fireTimers(shouldYield)) {
+        if (operator.getWakeupTimeMs() <= dueMs && operator.fireTaskTimeTimers(shouldYield)) {
           stageObserver.accept(operator.stage.name());
           return true;
         }

@@ -77,7 +77,8 @@ final class DeadLetterReplayer {
     RedriveHeader header = RedriveHeader.find(deadLetter).orElseThrow();
     try {
       chooseState(header);
-      if (header.input().equals(FailedTimer.INPUT)) {
+      if (header.input().equals(FailedTimer.INPUT)
+          || header.input().equals(FailedTimer.PROCESSING_TIME_INPUT)) {
         restoreTimer(new FailedTimer(deadLetter), header);
       } else {
         deliverRecord(deadLetter, header);
@@ -118,7 +119,8 @@ final class DeadLetterReplayer {
     Codec<Object> keyCodec = Objects.requireNonNull(target.stage.keyType()).codec();
     target.restoreTimer(
         header.key() == null ? timer.parseKey(keyCodec) : header.decodeKey(keyCodec),
-        timer.getTimeMs());
+        timer.getTimeMs(),
+        header.input().equals(FailedTimer.PROCESSING_TIME_INPUT));
   }
 
   private void deliverRecord(Message deadLetter, RedriveHeader header) {

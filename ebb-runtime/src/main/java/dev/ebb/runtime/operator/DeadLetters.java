@@ -130,14 +130,15 @@ final class DeadLetters {
   }
 
   /** Writes a timer whose call has failed, so that a replay can set it again. */
-  void addTimer(Stage stage, Object key, long timeMs, Throwable cause, CRC32C checksum) {
+  void addTimer(
+      Stage stage, String input, Object key, long timeMs, Throwable cause, CRC32C checksum) {
     checksum.update(stage.index());
     RedriveHeader.Id id = createNegativeId();
     writeDeadLetter(
         stage.name(),
         FailedTimer.create(Objects.requireNonNull(chain.formatKey(key)), timeMs).message(),
         cause,
-        () -> FailedTimer.createHeader(id, stage.name(), encodeKey(stage, key)));
+        () -> FailedTimer.createHeader(id, stage.name(), input, encodeKey(stage, key)));
   }
 
   /** Writes a record whose stage or link this version lacks. */

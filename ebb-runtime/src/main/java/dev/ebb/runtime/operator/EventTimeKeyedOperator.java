@@ -42,6 +42,7 @@ final class EventTimeKeyedOperator extends KeyedOperator {
   @Override
   void loadState() {
     heldRecords.loadBounds();
+    readHeldWatermark(); // An overdue processing-time timer may ask for the watermark.
   }
 
   @Override
@@ -77,16 +78,15 @@ final class EventTimeKeyedOperator extends KeyedOperator {
   }
 
   @Override
-  boolean continueTimers(BooleanSupplier shouldYield) {
-    return isFiringTimers() && super.fireTimers(shouldYield);
+  boolean fireTaskTimeTimers(BooleanSupplier shouldYield) {
+    return fireProcessingTimeTimers(shouldYield);
   }
 
   @Override
   boolean fireTimers(BooleanSupplier shouldYield) {
     postponedTimeMs = Long.MAX_VALUE;
     releasedBatch = null;
-    HeldRecords.Entry next = heldRecords.findFirstEntry();
-    heldWatermarkMs = next == null ? Long.MAX_VALUE : next.watermarkMs();
+    readHeldWatermark();
     if (chain.follows(ReplayRules.UNPOSTPONED_TIMERS) || !mustPostponeTimers()) {
       if (releaseDeferredTimers() || super.fireTimers(shouldYield)) {
         return true;
@@ -96,8 +96,11 @@ final class EventTimeKeyedOperator extends KeyedOperator {
         return true;
       }
     } else {
+      if (fireProcessingTimeTimers(shouldYield)) {
+        return true;
+      }
       long dueTimeMs = findEarliestDueTimeMs();
-      if (dueTimeMs <= getStageWatermarkMs() || next != null) {
+      if (dueTimeMs <= getStageWatermarkMs() || heldRecords.findFirstEntry() != null) {
         postponedTimeMs = Math.min(dueTimeMs - 1, getStageWatermarkMs()) + 1;
         heldRecords.activateQueue();
         return false;
@@ -132,9 +135,9 @@ final class EventTimeKeyedOperator extends KeyedOperator {
     return getStageWatermarkMs();
   }
 
-  @Override
-  long getWakeupTimeMs() {
-    return Long.MAX_VALUE;
+  private void readHeldWatermark() {
+    HeldRecords.Entry next = heldRecords.findFirstEntry();
+    heldWatermarkMs = next == null ? Long.MAX_VALUE : next.watermarkMs();
   }
 
   private boolean mustPostponeTimers() {

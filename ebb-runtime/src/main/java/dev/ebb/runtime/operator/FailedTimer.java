@@ -14,6 +14,9 @@ record FailedTimer(Message message) {
   /** The {@link RedriveHeader#input} of a timer. Those of records have a name in quotes. */
   static final String INPUT = "timer";
 
+  /** The input of a timer of {@link dev.ebb.api.KeyedContext#setProcessingTimeTimer}. */
+  static final String PROCESSING_TIME_INPUT = "processing-time timer";
+
   private static final String TIME_HEADER = "timer";
 
   static FailedTimer create(String keyText, long timeMs) {
@@ -33,12 +36,14 @@ record FailedTimer(Message message) {
       return Optional.empty();
     }
     String stageName = Objects.requireNonNull(headers.get(1).value()).decodeUtf8();
-    return Optional.of(createHeader(RedriveHeader.Id.hashContent(deadLetter), stageName, null));
+    return Optional.of(
+        createHeader(RedriveHeader.Id.hashContent(deadLetter), stageName, INPUT, null));
   }
 
-  static RedriveHeader createHeader(RedriveHeader.Id id, String stageName, @Nullable Bytes key) {
+  static RedriveHeader createHeader(
+      RedriveHeader.Id id, String stageName, String input, @Nullable Bytes key) {
     return new RedriveHeader(
-        id, stageName, INPUT, key, null, /* headerCount= */ 1, null, /* isTopic= */ false);
+        id, stageName, input, key, null, /* headerCount= */ 1, null, /* isTopic= */ false);
   }
 
   long getTimeMs() {

@@ -7,11 +7,13 @@ import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.api.state.BlobState;
 import dev.ebb.api.state.ListState;
 import dev.ebb.api.state.MapState;
+import dev.ebb.api.state.SortedMapState;
 import dev.ebb.api.state.ValueState;
 import dev.ebb.runtime.keyed.BatchKeys;
 import dev.ebb.runtime.keyed.StageState;
 import dev.ebb.runtime.keyed.StageTimers;
 import dev.ebb.runtime.keyed.UnreadableKey;
+import dev.ebb.runtime.keyed.WakeupQueue;
 import dev.ebb.state.StateUnavailableException;
 import dev.ebb.state.TaskStore;
 import java.util.Arrays;
@@ -27,6 +29,8 @@ sealed class KeyedOperator extends Operator implements KeyedContext<Object, Obje
   /** Checkpoints and migrations wait for a block, so timers catch up only this far in one. */
   private static final int MAX_CATCH_UP_CALLS = 100_000;
 
+  private static final String PROCESSING_TIME_SUFFIX = "/processing-time";
+
   private final KeyedProcessFunction<Object, Object, Object> function;
   private final boolean hasHints;
   private final TaskStore store;
@@ -34,6 +38,12 @@ sealed class KeyedOperator extends Operator implements KeyedContext<Object, Obje
   private final StageState state;
   private final StageTimers timers;
   private final TimerPositions timerPositions;
+
+  /** Null until the stage has called {@link #setProcessingTimeTimer}. */
+  private @Nullable StageTimers processingTimeTimers;
+
+  /** The timers to which {@link #wakeups} belong. */
+  private StageTimers firingTimers;
 
   private List<StageTimers.Wakeup> wakeups = List.of();
   private int nextWakeupIndex;
@@ -54,6 +64,10 @@ sealed class KeyedOperator extends Operator implements KeyedContext<Object, Obje
       chain.upgrade.addTimers(stage.name(), timers);
     }
     timerPositions = new TimerPositions(chain, stage);
+    firingTimers = timers;
+    if (WakeupQueue.hasTables(chain.state, stage.name() + PROCESSING_TIME_SUFFIX)) {
+      openProcessingTimeTimers();
+    }
   }
 
   @Override
@@ -126,18 +140,35 @@ sealed class KeyedOperator extends Operator implements KeyedContext<Object, Obje
 
   @Override
   long getWakeupTimeMs() {
-    return timers.getEarliestDueTimeMs();
+    return Math.min(
+        stage.usesEventTime() ? Long.MAX_VALUE : timers.getEarliestDueTimeMs(),
+        processingTimeTimers == null
+            ? Long.MAX_VALUE
+            : processingTimeTimers.getEarliestDueTimeMs());
   }
 
   @Override
   boolean continueTimers(BooleanSupplier shouldYield) {
-    return isFiringTimers() ? fireTimers(shouldYield) : releaseDeferredTimers();
+    if (isFiringTimers()) {
+      return fireTimers(firingTimers, shouldYield);
+    }
+    return (!stage.usesEventTime() && releaseDeferredTimers())
+        || (processingTimeTimers != null
+            && releaseDeferredTimers(processingTimeTimers, chain.timeMs));
   }
 
   @Override
   boolean fireTimers(BooleanSupplier shouldYield) {
+    return fireTimers(timers, shouldYield) || fireProcessingTimeTimers(shouldYield);
+  }
+
+  final boolean fireProcessingTimeTimers(BooleanSupplier shouldYield) {
+    return processingTimeTimers != null && fireTimers(processingTimeTimers, shouldYield);
+  }
+
+  private boolean fireTimers(StageTimers source, BooleanSupplier shouldYield) {
     try {
-      if (wakeups.isEmpty() && !takeDueWakeups()) {
+      if (wakeups.isEmpty() && !takeDueWakeups(source)) {
         return false;
       }
       chain.guard.enterSite(this);
@@ -176,6 +207,11 @@ sealed class KeyedOperator extends Operator implements KeyedContext<Object, Obje
   }
 
   @Override
+  public <M, V> SortedMapState<M, V> getState(SortedMapState.Descriptor<M, V> descriptor) {
+    return state.getHandle(descriptor);
+  }
+
+  @Override
   public <V> ListState<V> getState(ListState.Descriptor<V> descriptor) {
     return state.getHandle(descriptor);
   }
@@ -204,11 +240,34 @@ sealed class KeyedOperator extends Operator implements KeyedContext<Object, Obje
     timers.remove(timeMs);
   }
 
+  @Override
+  public void setProcessingTimeTimer(long timeMs) {
+    StageTimers target = openProcessingTimeTimers();
+    // Timers of both kinds could otherwise set each other without end.
+    if (isFiringTimers()
+        && timeMs <= chain.timeMs
+        && (!isFiringProcessingTimeTimers() || timeMs <= firingTimeMs || hasReachedCallLimit())) {
+      target.addDeferred(timeMs, chain.timeMs);
+      return;
+    }
+    target.add(timeMs);
+    if (timeMs <= chain.timeMs && !chain.isSpeculative) {
+      timerPositions.addImmediateTimer(getKey(), ~timeMs, getCallPosition());
+    }
+  }
+
+  @Override
+  public void deleteProcessingTimeTimer(long timeMs) {
+    if (processingTimeTimers != null) {
+      processingTimeTimers.remove(timeMs);
+    }
+  }
+
   /** Sets a timer again whose call has failed. Call it between calls. */
-  final void restoreTimer(Object key, long timeMs) {
+  final void restoreTimer(Object key, long timeMs, boolean isProcessingTime) {
     keys.select(keys.add(key));
     try {
-      timers.add(timeMs);
+      (isProcessingTime ? openProcessingTimeTimers() : timers).add(timeMs);
     } catch (RuntimeException | StateUnavailableException e) {
       keys.rollback();
       throw e;
@@ -243,8 +302,22 @@ sealed class KeyedOperator extends Operator implements KeyedContext<Object, Obje
     return getCallNumber() >= MAX_CATCH_UP_CALLS;
   }
 
-  final boolean isFiringTimers() {
+  private boolean isFiringTimers() {
     return !wakeups.isEmpty();
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private boolean isFiringProcessingTimeTimers() {
+    return firingTimers != timers;
+  }
+
+  private StageTimers openProcessingTimeTimers() {
+    if (processingTimeTimers == null) {
+      processingTimeTimers =
+          new StageTimers(chain.state, stage.name() + PROCESSING_TIME_SUFFIX, keys);
+      processingTimeTimers.enableBuffer();
+    }
+    return processingTimeTimers;
   }
 
   final long findEarliestDueTimeMs() {
@@ -252,8 +325,12 @@ sealed class KeyedOperator extends Operator implements KeyedContext<Object, Obje
   }
 
   final boolean releaseDeferredTimers() {
+    return releaseDeferredTimers(timers, getReachedTimeMs());
+  }
+
+  private boolean releaseDeferredTimers(StageTimers source, long nowMs) {
     try {
-      return timers.releaseDeferredTimers(getReachedTimeMs());
+      return source.releaseDeferredTimers(nowMs);
     } catch (StateUnavailableException e) {
       keys.rollback();
       throw e;
@@ -263,6 +340,7 @@ sealed class KeyedOperator extends Operator implements KeyedContext<Object, Obje
   /** A timer that sets one for no later a time would otherwise keep its block from ending. */
   private boolean mustDeferTimer(long timeMs) {
     return isFiringTimers()
+        && !isFiringProcessingTimeTimers()
         && timeMs <= getReachedTimeMs()
         && (timeMs <= firingTimeMs || mustDeferSuccessors());
   }
@@ -275,8 +353,11 @@ sealed class KeyedOperator extends Operator implements KeyedContext<Object, Obje
                     && method.getDeclaringClass() != KeyedProcessFunction.class);
   }
 
-  private boolean takeDueWakeups() {
-    List<StageTimers.Wakeup> due = timers.takeDueWakeups(getTimerClockMs());
+  private boolean takeDueWakeups(StageTimers source) {
+    firingTimers = source;
+    List<StageTimers.Wakeup> due =
+        source.takeDueWakeups(
+            isFiringProcessingTimeTimers() ? chain.timerClockMs : getTimerClockMs());
     if (due.isEmpty()) {
       return false;
     }
@@ -294,7 +375,7 @@ sealed class KeyedOperator extends Operator implements KeyedContext<Object, Obje
     try {
       for (int index = 0; index < wakeups.size(); index++) {
         keys.select(index);
-        timers.prefetchTimer(wakeups.get(index));
+        firingTimers.prefetchTimer(wakeups.get(index));
         if (hasOwnEntries) {
           state.prefetchOwnEntries();
         }
@@ -307,7 +388,7 @@ sealed class KeyedOperator extends Operator implements KeyedContext<Object, Obje
 
   private void fireNextTimer() {
     keys.select(nextWakeupIndex);
-    OptionalLong timeMs = timers.takeTimer(wakeups.get(nextWakeupIndex));
+    OptionalLong timeMs = firingTimers.takeTimer(wakeups.get(nextWakeupIndex));
     if (timeMs.isPresent()) {
       runTimer(timeMs.getAsLong());
     } else {
@@ -319,7 +400,10 @@ sealed class KeyedOperator extends Operator implements KeyedContext<Object, Obje
 
   private void runTimer(long timeMs) {
     firingTimeMs = timeMs;
-    beginCall(nextWakeupIndex, timerPositions.getPosition(getKey(), timeMs));
+    boolean isProcessingTime = isFiringProcessingTimeTimers();
+    // The complement separates the positions of both kinds.
+    beginCall(
+        nextWakeupIndex, timerPositions.getPosition(getKey(), isProcessingTime ? ~timeMs : timeMs));
     try {
       chain.checkCall(this);
       if (getKey() instanceof UnreadableKey key) {
@@ -331,19 +415,25 @@ sealed class KeyedOperator extends Operator implements KeyedContext<Object, Obje
       timerPositions.beginCall();
       chain.state.clearMiss();
       try {
-        function.onTimer(timeMs, this);
+        if (isProcessingTime) {
+          function.onProcessingTimeTimer(timeMs, this);
+        } else {
+          function.onTimer(timeMs, this);
+        }
       } finally {
         chain.state.rethrowMiss();
       }
     } catch (Exception | AssertionError e) {
       abortCall();
       keys.select(nextWakeupIndex);
-      timers.remove(timeMs);
+      firingTimers.remove(timeMs);
       if (function instanceof Stage.WindowProvider windows
+          && !isProcessingTime
           && !(getKey() instanceof UnreadableKey)) {
         windows.skipWindow(timeMs, this);
       }
-      chain.deadLetters.addTimer(stage, getKey(), timeMs, e, checksum);
+      String input = isProcessingTime ? FailedTimer.PROCESSING_TIME_INPUT : FailedTimer.INPUT;
+      chain.deadLetters.addTimer(stage, input, getKey(), timeMs, e, checksum);
     }
   }
 }

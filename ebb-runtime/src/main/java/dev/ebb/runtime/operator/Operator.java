@@ -94,6 +94,11 @@ abstract class Operator implements Context<Object>, CallSite {
     return false;
   }
 
+  /** Like {@link #fireTimers}, for only those that {@link #getWakeupTimeMs} covers. */
+  boolean fireTaskTimeTimers(BooleanSupplier shouldYield) {
+    return fireTimers(shouldYield);
+  }
+
   /** Takes a step that must precede all timers of the chain, and returns false if there is none. */
   boolean continueTimers(BooleanSupplier shouldYield) {
     return false;

@@ -9,7 +9,8 @@ import java.util.function.LongUnaryOperator;
 
 /**
  * How far the watermark behind a window stage trails the stage's own. Results enter the next window
- * by their start, and a session takes no record from before its watermark.
+ * by their start, and a session takes no record from before its watermark. Behind an interval join
+ * it trails by the interval, so that a later stage may use the time of either record.
  */
 public final class WindowLag {
   private WindowLag() {}
@@ -29,6 +30,10 @@ public final class WindowLag {
 
   /** Returns the function from the watermark of {@code stage} to the one that it passes on. */
   public static LongUnaryOperator createFunction(Stage stage, StageGraph graph) {
+    long delayMs = stage.getOutputDelayMs();
+    if (delayMs > 0) {
+      return timeMs -> Math.max(0, timeMs - delayMs);
+    }
     long nextGapMs = findNextSessionGapMs(stage, graph);
     if (nextGapMs == 0) {
       return LongUnaryOperator.identity();

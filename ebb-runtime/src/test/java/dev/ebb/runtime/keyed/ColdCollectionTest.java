@@ -7,11 +7,13 @@ import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.state.BlobState;
 import dev.ebb.api.state.ListState;
 import dev.ebb.api.state.MapState;
+import dev.ebb.api.state.SortedMapState;
 import dev.ebb.state.StateUnavailableException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -30,6 +32,9 @@ class ColdCollectionTest {
       new ListState.Descriptor<>("list", Codecs.STRING);
   private static final MapState.Descriptor<String, String> MAP =
       new MapState.Descriptor<>("map", Codecs.STRING, Codecs.STRING);
+
+  private static final SortedMapState.Descriptor<String, String> SORTED =
+      new SortedMapState.Descriptor<>("sorted", Codecs.STRING, Codecs.STRING);
 
   private final ColdStates states = new ColdStates();
   private BatchKeys keys;
@@ -183,6 +188,33 @@ class ColdCollectionTest {
         });
 
     assertThat(states.getState().getStore().getCachedBytes()).isLessThan(1 << 20);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"getRange,false,20", "getRange,true,20", "getRange,true,300", "removeRange,true,300"})
+  void readsColdSortedMap(String operation, boolean isShuffled, int elementLength) {
+    List<String> elements = createElements(elementLength);
+    var inserted = new ArrayList<>(elements);
+    if (isShuffled) {
+      Collections.shuffle(inserted, new Random(1));
+    }
+    openStage();
+    inserted.forEach(element -> runCall(state -> state.getHandle(SORTED).put(element, element)));
+    states.failOver(64 << 20);
+    openStage();
+
+    runCall(
+        state -> {
+          SortedMapState<String, String> map = state.getHandle(SORTED);
+          if (operation.equals("getRange")) {
+            assertThat(map.getRange("", "z").stream().map(Map.Entry::getValue)).isEqualTo(elements);
+          } else {
+            map.removeRange("", elements.getLast());
+            assertThat(map.getKeys()).containsExactly(elements.getLast());
+          }
+        });
+
+    assertThat(states.getWaitCount()).isBetween(1, MAX_WAIT_COUNT);
   }
 
   private static List<String> createElements(int length) {

@@ -3,6 +3,7 @@ package dev.ebb.worker.serving;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.state.ListState;
 import dev.ebb.api.state.MapState;
+import dev.ebb.api.state.SortedMapState;
 import dev.ebb.api.state.ValueState;
 import dev.ebb.runtime.graph.ConstantScanner;
 import dev.ebb.runtime.graph.StateFinder;
@@ -94,9 +95,33 @@ record StateFormatter(StageState state) {
       case ListState.Descriptor<?> list ->
           Optional.of(createCandidate("list", list.name(), list.codec(), () -> readList(list)));
       case MapState.Descriptor<?, ?> map ->
-          Optional.of(createCandidate("map", map.name(), map.valueCodec(), () -> readMap(map)));
+          Optional.of(
+              createMapCandidate(
+                  "map", map.name(), map.keyCodec(), map.valueCodec(), () -> state.getHandle(map)));
+      case SortedMapState.Descriptor<?, ?> map ->
+          Optional.of(
+              createMapCandidate(
+                  "sorted",
+                  map.name(),
+                  map.keyCodec(),
+                  map.valueCodec(),
+                  () -> state.getHandle(map)));
       default -> Optional.empty();
     };
+  }
+
+  @SuppressWarnings("unchecked") // The handle and the codecs are of one descriptor.
+  private <M, V> Candidate createMapCandidate(
+      String kind,
+      String name,
+      Codec<M> keyCodec,
+      Codec<V> valueCodec,
+      Supplier<MapState<?, ?>> handle) {
+    return createCandidate(
+        kind,
+        name,
+        valueCodec,
+        () -> readMap((IterableMap<M, V>) handle.get(), keyCodec, valueCodec));
   }
 
   private Candidate createCandidate(
@@ -125,8 +150,8 @@ record StateFormatter(StageState state) {
     return elements;
   }
 
-  private <M, V> Object readMap(MapState.Descriptor<M, V> descriptor) {
-    var map = (IterableMap<M, V>) state.getHandle(descriptor);
+  private static <M, V> Object readMap(
+      IterableMap<M, V> map, Codec<M> keyCodec, Codec<V> valueCodec) {
     if (map.size() > MAX_ELEMENT_COUNT) {
       return Map.of("size", map.size());
     }
@@ -137,8 +162,8 @@ record StateFormatter(StageState state) {
         map.visitKeys(
             key -> {
               V value = map.get(key);
-              sizeBytes[0] += descriptor.keyCodec().toByteArray(key).length;
-              sizeBytes[0] += value == null ? 0 : descriptor.valueCodec().toByteArray(value).length;
+              sizeBytes[0] += keyCodec.toByteArray(key).length;
+              sizeBytes[0] += value == null ? 0 : valueCodec.toByteArray(value).length;
               var entry = new LinkedHashMap<String, @Nullable Object>();
               entry.put("key", key);
               entry.put("value", value);

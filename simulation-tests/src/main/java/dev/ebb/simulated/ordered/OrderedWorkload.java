@@ -31,6 +31,7 @@ final class OrderedWorkload {
   private final Map<String, Long> sumsByWindow = new TreeMap<>();
   private final Set<String> expectedOutputs = new LinkedHashSet<>();
   private final Set<String> actualOutputs = new HashSet<>();
+  private final OrderedOperators operators = new OrderedOperators();
   private int restoreCount;
   private long endTimeMs = Long.MAX_VALUE;
 
@@ -69,6 +70,9 @@ final class OrderedWorkload {
             (first, _) -> describePair(first),
             Codecs.STRING)
         .sinkTo("pairs", Format.TEXT::toMessage);
+    if (joinsTrackedStreams) {
+      OrderedOperators.defineStages(trackedLeft, trackedRight, settings.maxDisorder());
+    }
     var table =
         pipeline
             .readFrom(ROW_TOPIC)
@@ -88,6 +92,9 @@ final class OrderedWorkload {
   void addSentReading(Reading reading) {
     if (reading.eventTimeMs() >= endTimeMs) {
       return;
+    }
+    if (joinsTrackedStreams) {
+      operators.addSentReading(reading);
     }
     long startMs = reading.eventTimeMs() - reading.eventTimeMs() % WINDOW_MS;
     sumsByWindow.merge(describeWindow(startMs, getGroup(reading)), reading.getId(), Long::sum);
@@ -123,6 +130,7 @@ final class OrderedWorkload {
   Set<String> findMissingOutputs() {
     sumsByWindow.forEach((window, sum) -> expectedOutputs.add(window + sum));
     sumsByWindow.clear();
+    expectedOutputs.addAll(operators.takeExpectedOutputs());
     expectedOutputs.removeIf(actualOutputs::contains);
     return expectedOutputs;
   }
