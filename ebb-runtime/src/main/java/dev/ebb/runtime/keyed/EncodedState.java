@@ -40,7 +40,10 @@ public final class EncodedState {
     }
     var cells = new ArrayList<Cell>();
     for (var row = new Decoder(value); row.getRemaining() > 0; ) {
-      cells.add(new Cell(state.getTableName(row.readByte()), row.readRaw(row.readByte())));
+      int firstByte = row.readByte();
+      int secondByte = row.readByte();
+      String columnName = state.getTableName(ValueRows.decodeColumn(firstByte, secondByte));
+      cells.add(new Cell(columnName, row.readRaw(ValueRows.decodeLength(secondByte))));
     }
     return cells;
   }
@@ -49,8 +52,10 @@ public final class EncodedState {
   public static Bytes encodeRow(TaskState state, List<Cell> cells) {
     var row = new Encoder();
     for (Cell cell : cells) {
-      row.writeByte(state.openTable(cell.tableName));
-      row.writeBytes(cell.value);
+      int offset = row.extend(ValueRows.HEADER_BYTES);
+      int column = state.openTable(cell.tableName);
+      ValueRows.writeHeader(row.getArray(), offset, column, cell.value.length());
+      REMAINING_BYTES.encode(cell.value, row);
     }
     return row.asBytes();
   }

@@ -38,27 +38,20 @@ public final class StageTimers {
 
   private static final String DEFERRED_SUFFIX = "/deferred"; // No stage's name has a slash.
 
-  private final TaskState state;
-
   private final BatchKeys keys;
-  private final String stageName;
 
   /** Each read reuses one object. */
   private final StoredValue<KeyTimers> keyTimers;
 
   private final TimerPages pages;
-  private final KeyedTable overflowDueTimes;
-  private final WakeupQueue queue;
+  private final LazyHandle<KeyedTable> overflowDueTimes;
+  private final LazyHandle<WakeupQueue> queue;
+  private final LazyHandle<WakeupQueue> deferredQueue;
   private final Encoder encodedWakeup = new Encoder();
 
   private @Nullable WakeupBuffer buffer;
 
-  /** Null until the stage has deferred a timer. */
-  private @Nullable WakeupQueue deferredQueue;
-
   public StageTimers(TaskState state, String stageName, BatchKeys keys) {
-    this.state = state;
-    this.stageName = stageName;
     this.keys = keys;
 
     var copy = new KeyTimers();
@@ -66,12 +59,12 @@ public final class StageTimers {
         new StoredValue<>(
             state, keys, KeyTimers.TABLE_PREFIX, stageName, copy.createCodec(), copy::clear);
     pages = new TimerPages(state, stageName, keys);
+    // A stage without timers creates no table, which leaves the low numbers to the rows' columns.
+    TaskState.Table overflow = state.getTable(OVERFLOW_TABLE_PREFIX + stageName);
     overflowDueTimes =
-        new KeyedTable(state, state.openTable(OVERFLOW_TABLE_PREFIX + stageName), keys);
-    queue = new WakeupQueue(state, stageName);
-    if (WakeupQueue.hasTables(state, stageName + DEFERRED_SUFFIX)) {
-      openDeferredQueue();
-    }
+        new LazyHandle<>(overflow, () -> new KeyedTable(state, overflow.open(), keys));
+    queue = WakeupQueue.createHandle(state, stageName);
+    deferredQueue = WakeupQueue.createHandle(state, stageName + DEFERRED_SUFFIX);
   }
 
   /**
@@ -87,22 +80,27 @@ public final class StageTimers {
     encodedWakeup.clear();
     StateExpiry.REMAINING_BYTES.encode(wakeupKey, encodedWakeup);
     OVERFLOW_TIME_CODEC.encode(overflowTimeMs, encodedWakeup);
-    queue.add(dueTimeMs, encodedWakeup);
+    queue.open().add(dueTimeMs, encodedWakeup);
   }
 
   /** Returns a time before which no wakeup is due, and no deferral ends. */
   public long getEarliestDueTimeMs() {
-    return Math.min(
-        queue.getEarliestDueTimeMs(),
-        deferredQueue == null ? Long.MAX_VALUE : deferredQueue.getEarliestDueTimeMs());
+    return Math.min(getEarliestDueTimeMs(queue.find()), getEarliestDueTimeMs(deferredQueue.find()));
+  }
+
+  private static long getEarliestDueTimeMs(@Nullable WakeupQueue wakeups) {
+    return wakeups == null ? Long.MAX_VALUE : wakeups.getEarliestDueTimeMs();
   }
 
   /** Like {@link #getEarliestDueTimeMs}, but a replay gets the same result. */
   public long findEarliestDueTimeMs() {
     flushBuffer();
     return Math.min(
-        queue.findEarliestDueTimeMs(),
-        deferredQueue == null ? Long.MAX_VALUE : deferredQueue.findEarliestDueTimeMs());
+        findEarliestDueTimeMs(queue.find()), findEarliestDueTimeMs(deferredQueue.find()));
+  }
+
+  private static long findEarliestDueTimeMs(@Nullable WakeupQueue wakeups) {
+    return wakeups == null ? Long.MAX_VALUE : wakeups.findEarliestDueTimeMs();
   }
 
   /** Adds a timer of the current key unless it exists. It is due at its time, also a past one. */
@@ -136,7 +134,7 @@ public final class StageTimers {
   public void addDeferred(long timeMs, long nowMs) {
     KeyTimers timers = keyTimers.get();
     if (!containsTimer(timers, timeMs)) {
-      WakeupQueue deferred = openDeferredQueue();
+      WakeupQueue deferred = deferredQueue.open();
       addOverflowTimer(timers, timeMs, nowMs + 1);
       deferred.add(nowMs + 1, encodeWakeup(timeMs));
     }
@@ -147,11 +145,11 @@ public final class StageTimers {
    * none. It commits, and replaces the batch's keys, so no record may be in the chain.
    */
   public boolean releaseDeferredTimers(long nowMs) {
-    if (deferredQueue == null || deferredQueue.getEarliestDueTimeMs() > nowMs) {
+    if (deferredQueue.find() == null || deferredQueue.open().getEarliestDueTimeMs() > nowMs) {
       return false;
     }
     keys.clear();
-    List<Wakeup> wakeups = decodeWakeups(deferredQueue.takeDueChunks(nowMs, 1));
+    List<Wakeup> wakeups = decodeWakeups(deferredQueue.open().takeDueChunks(nowMs, 1));
     wakeups.forEach(wakeup -> keys.add(wakeup.key));
     for (int index = 0; index < wakeups.size(); index++) {
       keys.select(index);
@@ -183,7 +181,8 @@ public final class StageTimers {
   public List<Wakeup> takeDueWakeups(long nowMs) {
     flushBuffer();
     int maxChunkCount = ReplayRules.SMALL_TIMER_BATCHES.isActive() ? 1 : MAX_BATCH_CHUNKS;
-    return decodeWakeups(queue.takeDueChunks(nowMs, maxChunkCount));
+    WakeupQueue wakeups = queue.find();
+    return wakeups == null ? List.of() : decodeWakeups(wakeups.takeDueChunks(nowMs, maxChunkCount));
   }
 
   /** Hints at where the keys of a batch of records, by {@code keyIndexes}, will add timers. */
@@ -275,19 +274,12 @@ public final class StageTimers {
     store(timers);
   }
 
-  private WakeupQueue openDeferredQueue() {
-    if (deferredQueue == null) {
-      deferredQueue = new WakeupQueue(state, stageName + DEFERRED_SUFFIX);
-    }
-    return deferredQueue;
-  }
-
   private void addWakeup(long dueTimeMs, @Nullable Long overflowTimeMs) {
     if (buffer == null) {
-      queue.add(dueTimeMs, encodeWakeup(overflowTimeMs));
+      queue.open().add(dueTimeMs, encodeWakeup(overflowTimeMs));
     } else {
       buffer.addWakeup(dueTimeMs, encodeWakeup(overflowTimeMs));
-      queue.expectWakeup(dueTimeMs);
+      queue.open().expectWakeup(dueTimeMs);
     }
   }
 
@@ -301,7 +293,7 @@ public final class StageTimers {
   private void flushBuffer() {
     try {
       if (buffer != null && !buffer.isEmpty()) {
-        buffer.moveWakeups(queue);
+        buffer.moveWakeups(queue.open());
       }
     } catch (StateUnavailableException e) {
       keys.rollback();
@@ -314,7 +306,7 @@ public final class StageTimers {
   }
 
   private TaskState selectOverflow(long timeMs) {
-    return overflowDueTimes.select(0, Codecs.LONG, timeMs);
+    return overflowDueTimes.open().select(0, Codecs.LONG, timeMs);
   }
 
   private void store(KeyTimers timers) {

@@ -11,17 +11,17 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The rows of a batch's keys. A row holds the small values of one key, from all stages of a chain,
- * in one entry of the store. It is a sequence of cells: a column number, a length, and that many
- * bytes.
+ * in one entry of the store. It is a sequence of cells: a header of two bytes, and the content. The
+ * header has the column's low 8 bits, then its ninth bit above the 7 bits of the content's length.
  *
  * <p>A cell is read and overwritten within the cached entry.
  */
 final class ValueRows {
-  static final int MAX_COLUMN = Byte.MAX_VALUE;
+  static final int MAX_COLUMN = 511;
   static final int MAX_VALUE_BYTES = Byte.MAX_VALUE;
   static final int NO_CELL = -1;
+  static final int HEADER_BYTES = 2;
 
-  private static final int HEADER_BYTES = 2;
   private static final int MAX_RETAINED_BYTES = 64 << 10;
 
   private final TaskState state;
@@ -43,10 +43,24 @@ final class ValueRows {
   /** Returns a copy of {@code row} in which each column has its number in {@code tableNumbers}. */
   static Bytes renumberColumns(Bytes row, int[] tableNumbers) {
     byte[] copy = row.toByteArray();
-    for (int offset = 0; offset < copy.length; offset += HEADER_BYTES + copy[offset + 1]) {
-      copy[offset] = (byte) tableNumbers[copy[offset]];
+    for (int cell = 0; cell < copy.length; cell += HEADER_BYTES + decodeLength(copy[cell + 1])) {
+      int column = decodeColumn(copy[cell], copy[cell + 1]);
+      writeHeader(copy, cell, tableNumbers[column], decodeLength(copy[cell + 1]));
     }
     return Bytes.wrap(copy);
+  }
+
+  static void writeHeader(byte[] row, int cell, int column, int contentLength) {
+    row[cell] = (byte) column;
+    row[cell + 1] = (byte) ((column >> 1 & 0x80) | contentLength);
+  }
+
+  static int decodeColumn(int firstByte, int secondByte) {
+    return (firstByte & 0xFF) | (secondByte & 0x80) << 1;
+  }
+
+  static int decodeLength(int secondByte) {
+    return secondByte & MAX_VALUE_BYTES;
   }
 
   /** Returns the column's cell, which is valid until the store's next use, or {@link #NO_CELL}. */
@@ -58,8 +72,9 @@ final class ValueRows {
     }
     rowLength = length;
     for (int cell = 0; cell < length; ) {
-      int contentLength = keys.getByte(cell + 1);
-      if (keys.getByte(cell) == column) {
+      byte secondByte = keys.getByte(cell + 1);
+      int contentLength = decodeLength(secondByte);
+      if (decodeColumn(keys.getByte(cell), secondByte) == column) {
         cellLength = contentLength;
         return cell;
       }
@@ -99,8 +114,7 @@ final class ValueRows {
   }
 
   void putNewValue(int row, int column) {
-    newCell.getArray()[0] = (byte) column;
-    newCell.getArray()[1] = (byte) getNewValueLength();
+    writeHeader(newCell.getArray(), 0, column, getNewValueLength());
     int cell = findCell(row, column);
     hasUsedStore = true;
     keys.replaceRange(

@@ -42,12 +42,22 @@ public final class WakeupQueue {
     this.state = state;
     bucketTable = state.openTable("timer-buckets/" + stageName);
     chunkTable = state.openTable("timer-chunks/" + stageName);
-    dueTimes = new StoredTimeSet(state, state.openTable("timer-times/" + stageName));
+    dueTimes = new StoredTimeSet(state, getTimeTable(state, stageName).open());
   }
 
   /** Returns whether a queue named {@code stageName} has ever been created in {@code state}. */
   public static boolean hasTables(TaskState state, String stageName) {
-    return state.getTable("timer-times/" + stageName).exists();
+    return getTimeTable(state, stageName).exists();
+  }
+
+  /** Returns a handle that creates the queue's tables at its first use. */
+  static LazyHandle<WakeupQueue> createHandle(TaskState state, String stageName) {
+    return new LazyHandle<>(
+        getTimeTable(state, stageName), () -> new WakeupQueue(state, stageName));
+  }
+
+  private static TaskState.Table getTimeTable(TaskState state, String stageName) {
+    return state.getTable("timer-times/" + stageName);
   }
 
   public long getEarliestDueTimeMs() {

@@ -3,6 +3,7 @@ package dev.ebb.runtime.keyed;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.state.BlobState;
@@ -147,6 +148,30 @@ class StageStateTest {
         committed = expected;
       }
     }
+  }
+
+  @Test
+  void valuesOfHundredsOfStagesShareOneRow() {
+    keys.select(keys.add("a"));
+    var expiry = new StateExpiry(taskState, keys, () -> 0, () -> 0);
+    var handles = new ArrayList<ValueState<Integer>>();
+    for (int stage = 0; stage < 400; stage++) {
+      assertThat(new StageTimers(taskState, "stage-" + stage, keys).takeDueWakeups(1)).isEmpty();
+      handles.add(new StageState(taskState, "stage-" + stage, keys, expiry).getHandle(VALUE));
+      handles.getLast().set(stage);
+    }
+    keys.commit();
+
+    assertThat(handles.stream().map(ValueState::get))
+        .containsExactlyElementsOf(IntStream.range(0, 400).boxed().toList());
+    assertThat(taskState.getTableNames()).noneMatch(name -> name.startsWith("value/"));
+    keys.beginKey(taskState.openTable(BatchKeys.ROW_TABLE));
+    Bytes row = Bytes.wrap(taskState.getRaw());
+    List<EncodedState.Cell> cells = EncodedState.listCells(taskState, BatchKeys.ROW_TABLE, row);
+    assertThat(cells.getLast().tableName()).isEqualTo("column/stage-399/items");
+    assertThat(EncodedState.encodeRow(taskState, cells)).isEqualTo(row);
+    int[] sameNumbers = IntStream.range(0, taskState.getTableNames().size()).toArray();
+    assertThat(ValueRows.renumberColumns(row, sameNumbers)).isEqualTo(row);
   }
 
   @Test
