@@ -69,7 +69,7 @@ public final class BatchKeys {
     rowTable = state.openTable(ROW_TABLE);
     rowBatch = state.getStore().createKeyBatch();
     rowKeys = rowBatch.getKeys();
-    rows = new ValueRows(state, rowBatch);
+    rows = new ValueRows(state, rowBatch, form);
   }
 
   /** Returns the index of the added key. */
@@ -105,6 +105,7 @@ public final class BatchKeys {
   /** Drops the array too: a store into a new one skips most of the collector's write barrier. */
   public void clear() {
     rows.trimBuffers();
+    rows.clearCursors();
     if (rowKeys.size() > 0) {
       rowUses.addKeys(size);
     }
@@ -126,6 +127,7 @@ public final class BatchKeys {
   /** Like {@link TaskStore#rollback}, for a transaction that may have used a key's values. */
   public void rollback() {
     rollbackListeners.forEach(Runnable::run);
+    rows.clearCursors();
     transactionNumber++;
     state.getStore().rollback();
   }

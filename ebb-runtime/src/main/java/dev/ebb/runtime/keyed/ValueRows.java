@@ -22,9 +22,14 @@ final class ValueRows {
   static final int NO_CELL = -1;
   static final int HEADER_BYTES = 2;
 
+  /** A scan of fewer cells costs less than a cursor. */
+  private static final int MIN_CURSOR_CELL_COUNT = 12;
+
   private static final int MAX_RETAINED_BYTES = 64 << 10;
 
   private final TaskState state;
+  private final KeyForm form;
+  private final RowCursors cursors;
   private final TaskStore store;
   private final KeyBatch keys;
   private final Decoder decoder = Decoder.createCopying();
@@ -32,9 +37,12 @@ final class ValueRows {
   private Encoder newCell = new Encoder(MAX_VALUE_BYTES);
   private int rowLength;
   private int cellLength;
+  private int skippedCellCount;
   private boolean hasUsedStore;
 
-  ValueRows(TaskState state, KeyBatch keys) {
+  ValueRows(TaskState state, KeyBatch keys, KeyForm form) {
+    this.form = form;
+    cursors = new RowCursors(keys.getKeys());
     this.state = state;
     this.keys = keys;
     store = state.getStore();
@@ -71,7 +79,37 @@ final class ValueRows {
       length = loadRow(row);
     }
     rowLength = length;
-    for (int cell = 0; cell < length; ) {
+    if (!cursors.isEmpty()) {
+      return scanFromCursor(row, column);
+    }
+    int cell = scanCells(0, length, column);
+    // A form that reads the store may convert a key, which writes its row directly.
+    if (skippedCellCount >= MIN_CURSOR_CELL_COUNT && !form.readsStore()) {
+      var _ = cursors.openCursor(row);
+    }
+    return cell;
+  }
+
+  /** Call it when the batch's keys change, or a rollback restores rows. */
+  void clearCursors() {
+    cursors.clear();
+  }
+
+  private int scanFromCursor(int row, int column) {
+    RowCursors.Cursor cursor = cursors.openCursor(row);
+    int start = cursor.rowLength == rowLength ? cursor.cell : 0;
+    int cell = scanCells(start, rowLength, column);
+    if (cell == NO_CELL) {
+      cell = scanCells(0, start, column);
+    }
+    cursor.cell = cell == NO_CELL ? start : cell;
+    cursor.rowLength = rowLength;
+    return cell;
+  }
+
+  private int scanCells(int start, int end, int column) {
+    skippedCellCount = 0;
+    for (int cell = start; cell < end; skippedCellCount++) {
       byte secondByte = keys.getByte(cell + 1);
       int contentLength = decodeLength(secondByte);
       if (decodeColumn(keys.getByte(cell), secondByte) == column) {
@@ -116,19 +154,15 @@ final class ValueRows {
   void putNewValue(int row, int column) {
     writeHeader(newCell.getArray(), 0, column, getNewValueLength());
     int cell = findCell(row, column);
-    hasUsedStore = true;
-    keys.replaceRange(
-        cell == NO_CELL ? rowLength : cell,
-        cell == NO_CELL ? 0 : HEADER_BYTES + cellLength,
-        newCell);
+    replaceRange(
+        row, cell == NO_CELL ? rowLength : cell, cell == NO_CELL ? 0 : HEADER_BYTES + cellLength);
   }
 
   void removeCell(int row, int column) {
     int cell = findCell(row, column);
     if (cell != NO_CELL) {
-      hasUsedStore = true;
       newCell.clear();
-      keys.replaceRange(cell, HEADER_BYTES + cellLength, newCell);
+      replaceRange(row, cell, HEADER_BYTES + cellLength);
     }
   }
 
@@ -143,6 +177,14 @@ final class ValueRows {
   void trimBuffers() {
     if (newCell.getArray().length > MAX_RETAINED_BYTES) {
       newCell = new Encoder(MAX_VALUE_BYTES);
+    }
+  }
+
+  private void replaceRange(int row, int offset, int length) {
+    hasUsedStore = true;
+    keys.replaceRange(offset, length, newCell);
+    if (!cursors.isEmpty()) {
+      cursors.openCursor(row).rowLength = rowLength - length + newCell.getSize();
     }
   }
 
