@@ -17,6 +17,7 @@ final class CachedKeyBatch extends KeyBatch {
   private final HashIndex hashIndex;
   private final Prefetcher prefetcher;
   private final EntryLinks links;
+  private final MissListener misses;
   private long[] entries = {};
   private int searchedCount;
   private long freedPageCount;
@@ -34,12 +35,14 @@ final class CachedKeyBatch extends KeyBatch {
       TaskCache cache,
       HashIndex hashIndex,
       Prefetcher prefetcher,
-      EntryLinks links) {
+      EntryLinks links,
+      MissListener misses) {
     super(store);
     this.cache = cache;
     this.hashIndex = hashIndex;
     this.prefetcher = prefetcher;
     this.links = links;
+    this.misses = misses;
   }
 
   @Override
@@ -64,8 +67,10 @@ final class CachedKeyBatch extends KeyBatch {
         maxSize = Math.max(maxSize, CacheEntry.getSize(candidate));
       } else {
         entries[index] = CacheEntry.NONE;
+        misses.addMiss(array, keys.getOffset(index), keys.getLength(index));
       }
     }
+    misses.finishMisses();
     typicalSize = maxSize > 0 ? maxSize : typicalSize;
     searchedCount = size;
   }

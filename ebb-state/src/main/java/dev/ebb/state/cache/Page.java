@@ -9,6 +9,11 @@ final class Page {
   /** The address after the last entry. A freed page has no entries. */
   long end;
 
+  /** Whether the page is reserved for small entries. */
+  boolean holdsSmallEntries;
+
+  int skippedSweepCount;
+
   Page(TaskCache owner, long address, int capacity) {
     this.owner = owner;
     this.address = address;

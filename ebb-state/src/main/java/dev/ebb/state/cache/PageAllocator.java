@@ -77,6 +77,9 @@ final class PageAllocator {
     if (page == null || !page.hasCapacity(size)) {
       page = allocatePage(shared.pageBytes);
       openPages[index] = page;
+      if (size <= MAX_SMALL_ENTRY_BYTES) {
+        shared.markSmallEntryPage(page);
+      }
     }
     return page.allocateEntry(size);
   }

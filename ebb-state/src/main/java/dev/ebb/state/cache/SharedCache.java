@@ -13,6 +13,7 @@ public final class SharedCache {
   private static final int MIN_PAGE_BYTES = 1 << 10;
   private static final int MIN_PAGE_COUNT = 1024;
   private static final int MAX_PAGES_PER_SWEEP = 256;
+  private static final int SWEEPS_PER_SMALL_ENTRY_PAGE = 16;
   private static final long MAX_EXCESS_BYTES = 64 << 20;
 
   final NativeMemory memory = new NativeMemory();
@@ -22,6 +23,7 @@ public final class SharedCache {
   private final long capacityBytes;
   private final LinkedHashSet<Page> sweepQueue = new LinkedHashSet<>();
   private long growthBytes;
+  private long smallEntryPageBytes;
   private int time;
   private boolean isEvictionSuspended;
   private int deferredSweepCount;
@@ -82,7 +84,9 @@ public final class SharedCache {
     while (isOverCapacity() && pageCount-- > 0 && !sweepQueue.isEmpty()) {
       Page page = sweepQueue.getFirst();
       sweepQueue.addLast(page);
-      page.owner.sweepPage(page);
+      if (!skipSweep(page)) {
+        page.owner.sweepPage(page);
+      }
     }
     // A sweep that made progress and stopped at its limit continues at the next opportunity.
     boolean isUnfinished = isOverCapacity() && getAllocatedBytes() < initialBytes;
@@ -111,9 +115,22 @@ public final class SharedCache {
     return page;
   }
 
+  synchronized void markSmallEntryPage(Page page) {
+    page.holdsSmallEntries = true;
+    smallEntryPageBytes += page.capacity;
+  }
+
   synchronized void freePage(Page page) {
+    smallEntryPageBytes -= page.holdsSmallEntries ? page.capacity : 0;
     sweepQueue.remove(page);
     memory.free(page.address);
     page.end = page.address;
+  }
+
+  /** A miss costs one read whatever the entry's size, so small entries age more slowly. */
+  private boolean skipSweep(Page page) {
+    return page.holdsSmallEntries
+        && smallEntryPageBytes < capacityBytes / 2
+        && ++page.skippedSweepCount % SWEEPS_PER_SMALL_ENTRY_PAGE != 0;
   }
 }

@@ -95,8 +95,8 @@ public final class TaskCache {
   }
 
   /** Returns a batch that leaves the keys that are not cached to {@code store}. */
-  public KeyBatch createKeyBatch(TaskStore store) {
-    return new CachedKeyBatch(store, this, index, prefetcher, links);
+  public KeyBatch createKeyBatch(TaskStore store, MissListener misses) {
+    return new CachedKeyBatch(store, this, index, prefetcher, links, misses);
   }
 
   public void addPrefetch(Encoder key, int valueOffset) {

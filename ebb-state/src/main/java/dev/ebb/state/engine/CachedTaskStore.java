@@ -133,7 +133,7 @@ final class CachedTaskStore implements TaskStore, Flusher.Listener {
 
   @Override
   public KeyBatch createKeyBatch() {
-    return cache.createKeyBatch(this);
+    return cache.createKeyBatch(this, new FilterPrefetcher(runSet));
   }
 
   @Override

@@ -18,6 +18,9 @@ final class Merge implements RunBuilder.Listener {
     void onMergeEnded(@Nullable IOException failure);
   }
 
+  /** The stored size over the live size, from which a low disk ends the pacing. */
+  private static final double MAX_SIZE_RATIO = 1.6;
+
   private final StateServices services;
   private final RunSet runSet;
   private final Owner owner;
@@ -26,11 +29,16 @@ final class Merge implements RunBuilder.Listener {
   private final MergeUpload upload;
   private final long rewriteNanos;
   private final long initialLookupNanos;
-  private final long initialStoreBytes;
+  private final long maxStoreBytes;
   private boolean isCancelled;
 
   /** Prepares a merge, which holds one of the engine's merge permits until it is written. */
-  Merge(StateServices services, RunSet runSet, MergePolicy.Range range, Owner owner) {
+  Merge(
+      StateServices services,
+      RunSet runSet,
+      MergePolicy.Range range,
+      long garbageBytes,
+      Owner owner) {
     this.services = services;
     this.runSet = runSet;
     this.range = range;
@@ -39,7 +47,7 @@ final class Merge implements RunBuilder.Listener {
     upload = new MergeUpload(services, this);
     rewriteNanos = inputs.stream().mapToLong(LookupCosts::estimateRewriteNanos).sum();
     initialLookupNanos = LookupCosts.sumLookupNanos(runSet.getRuns());
-    initialStoreBytes = runSet.getSizeBytes();
+    maxStoreBytes = (long) (MAX_SIZE_RATIO * (runSet.getSizeBytes() - garbageBytes));
   }
 
   void start(Expiry expiry) {
@@ -133,7 +141,6 @@ final class Merge implements RunBuilder.Listener {
    */
   private boolean isOverdue() {
     return LookupCosts.sumLookupNanos(runSet.getRuns()) - initialLookupNanos > rewriteNanos
-        || (services.isDiskLow()
-            && runSet.getSizeBytes() > initialStoreBytes + initialStoreBytes / 16);
+        || (services.isDiskLow() && runSet.getSizeBytes() > maxStoreBytes);
   }
 }

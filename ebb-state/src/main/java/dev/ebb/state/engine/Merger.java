@@ -130,7 +130,7 @@ final class Merger implements Merge.Owner {
     Optional<MergePolicy.Range> range = isEnabled ? chooseRange() : Optional.empty();
     hasJustFailed = false;
     if (range.isPresent()) {
-      merge = new Merge(services, runSet, range.get(), this);
+      merge = new Merge(services, runSet, range.get(), estimateGarbageBytes(), this);
       merge.start(expiry.get());
     } else {
       isBusy = false;

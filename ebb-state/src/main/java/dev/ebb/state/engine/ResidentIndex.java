@@ -4,6 +4,7 @@ import dev.ebb.api.codec.Bytes;
 import dev.ebb.state.cache.NativeWords;
 import dev.ebb.state.format.BloomFilter;
 import dev.ebb.state.format.IndexPage;
+import dev.ebb.state.format.KeyHash;
 import dev.ebb.state.format.RunIndex;
 import dev.ebb.state.format.RunRange;
 import dev.ebb.state.storage.LocalFile;
@@ -69,6 +70,19 @@ final class ResidentIndex {
   /** Returns false only if no key has the {@link KeyOrder} {@code hash}. Any thread may call it. */
   boolean mayContain(long hash) {
     return index.isLegacy() || (index.isInRange(hash) && queryFilter(index.getFilterHash(hash)));
+  }
+
+  /**
+   * Loads the words that {@link #probe} would read for the first {@code count} of {@code hashes}.
+   */
+  long sumFilterWords(long[] hashes, int count) {
+    NativeWords words = filter;
+    long sum = 0;
+    for (int position = 0; words != null && position < count; position++) {
+      long hash = hashes[position];
+      sum += hash >= firstHash && hash <= lastHash ? words.getWord(KeyHash.mix(hash)) : 0;
+    }
+    return sum;
   }
 
   boolean hasFilter() {

@@ -10,7 +10,16 @@ import org.junit.jupiter.params.provider.ValueSource;
 class EntryLinksTest {
   private final SharedCache shared = new SharedCache(/* capacityBytes= */ 0, /* hashSeed= */ 1);
   private final TaskCache cache = new TaskCache(shared);
-  private final KeyBatch batch = cache.createKeyBatch(/* store= */ null);
+  private final KeyBatch batch =
+      cache.createKeyBatch(
+          /* store= */ null,
+          new MissListener() {
+            @Override
+            public void addMiss(byte[] key, int offset, int length) {}
+
+            @Override
+            public void finishMisses() {}
+          });
 
   /** The larger target has a page to itself. */
   @ParameterizedTest

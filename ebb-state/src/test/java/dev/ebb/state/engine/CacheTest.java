@@ -65,6 +65,21 @@ final class CacheTest {
   }
 
   @Test
+  void smallEntriesOutlastLargeOnes() {
+    StoreClient writer = cluster.addNode(CACHE_BYTES).open(new TaskId(2, 0), List.of());
+    writer.putRange(0, 2000, 40);
+    StoreClient reader = node.openInactive(new TaskId(2, 0), 2, writer.checkpoint(), null);
+    reader.assertRange(0, 2000, 40);
+    reader.retryCount = 0;
+
+    client.putRange(0, 4 * CACHE_BYTES / 2048, 2048);
+    cluster.simulation.runFor(Duration.ofSeconds(15));
+
+    reader.assertRange(0, 2000, 40);
+    assertThat(reader.retryCount).isZero();
+  }
+
+  @Test
   void storeThatCannotSpillBlocksOnlyItself() {
     Bytes value = createValue(0, CACHE_BYTES);
     // A store does not spill within a transaction.
