@@ -19,7 +19,7 @@ record Level(List<Run> runs) {
   /** Bounds the buffers of one merge, beyond {@link RunScanner#BUFFER_BYTES} for each level. */
   private static final int MAX_BUFFERED_BYTES = 32 << 20;
 
-  private static final int REMOTE_BUFFER_BYTES = 4 << 20;
+  private static final int REMOTE_BUFFER_BYTES = 2_000_000;
 
   /** Groups {@code runs}, oldest first. A small run ends its level, so that those stay few. */
   static List<Level> groupRuns(List<Run> runs, int maxRunBytes) {
