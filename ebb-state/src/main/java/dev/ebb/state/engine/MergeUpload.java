@@ -60,9 +60,11 @@ final class MergeUpload {
           }
           onDone.run();
         };
+    // A thread cannot regain its priority, and on a low disk the merge soon becomes urgent.
+    boolean isUrgent = merge.isUrgent() || services.isDiskLow();
     services
         .background()
-        .runAtPriority(merge.isUrgent(), () -> uploadRuns(runs), finish, _ -> finish.accept(false));
+        .runAtPriority(isUrgent, () -> uploadRuns(runs), finish, _ -> finish.accept(false));
   }
 
   /** Deletes the local copies of the uploaded runs. */

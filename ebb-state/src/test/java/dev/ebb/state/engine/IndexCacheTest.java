@@ -5,12 +5,19 @@ import static dev.ebb.state.engine.StoreClient.encodeKey;
 import static dev.ebb.state.engine.TestCluster.TASK;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.codec.Encoder;
 import dev.ebb.cluster.TaskId;
+import dev.ebb.state.PrefixScan;
 import dev.ebb.state.RunFile;
 import dev.ebb.state.StoredState;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 final class IndexCacheTest {
@@ -58,6 +65,32 @@ final class IndexCacheTest {
             assertThat(reader.getNow(encodeKey(id))).isEqualTo(createValue(id, VALUE_LENGTH));
           }
         });
+  }
+
+  @Test
+  void scanCrossesPagesThatAreNotResident() {
+    int keyCount = 3 * KEY_COUNT;
+    for (int id = 0; id < keyCount; id++) {
+      var key = new Encoder();
+      key.writeByte(id % 3);
+      key.writeInt(id);
+      client.put(key, createValue(id, VALUE_LENGTH));
+    }
+    StoreClient reader =
+        cluster.addNode(1 << 20, LIMITS).openInactive(TASK, 2, client.checkpoint(), null);
+
+    PrefixScan scan = reader.store.openScan(Bytes.wrap(new byte[] {1}));
+    var values = new ArrayList<Bytes>();
+    while (!scan.isFinished()) {
+      reader.runTransaction(() -> scan.readEntries().forEach(entry -> values.add(entry.value())));
+    }
+
+    assertThat(values).hasSize(KEY_COUNT);
+    assertThat(new HashSet<>(values))
+        .isEqualTo(
+            IntStream.range(0, KEY_COUNT)
+                .mapToObj(index -> createValue(3 * index + 1, VALUE_LENGTH))
+                .collect(Collectors.toSet()));
   }
 
   @Test
