@@ -212,7 +212,7 @@ final class HashIndex {
     return KeyHash.compute(key.getArray(), 0, key.getSize(), seed);
   }
 
-  private long computeHash(long entry) {
+  long computeHash(long entry) {
     return CacheEntry.computeHash(entry, seed, scratch);
   }
 

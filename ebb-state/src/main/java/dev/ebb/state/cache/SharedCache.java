@@ -17,6 +17,7 @@ public final class SharedCache {
   private static final long MAX_EXCESS_BYTES = 64 << 20;
 
   final NativeMemory memory = new NativeMemory();
+  final SlotPrefetcher slotPrefetcher = new SlotPrefetcher();
   final int pageBytes;
   final long hashSeed;
 

@@ -321,6 +321,7 @@ public final class TaskCache {
       return;
     }
     pages.seal(page);
+    shared.slotPrefetcher.loadSlots(index, page);
     for (long entry = page.address; entry < page.end; entry += CacheEntry.getSize(entry)) {
       if (isSurvivor(entry)) {
         CacheEntry.decrementAccessCount(entry);

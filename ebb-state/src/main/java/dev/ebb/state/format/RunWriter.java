@@ -26,13 +26,13 @@ public final class RunWriter {
   private final DiskFile file;
   private final BloomFilter filter;
   private final Encoder buffer = new Encoder();
+  private final LongArrayList blockHashes = new LongArrayList();
   private final LongArrayList lastHashes = new LongArrayList();
   private final LongArrayList lastDeadlines = new LongArrayList();
   private final IntArrayList blockEnds = new IntArrayList();
   private final CRC32C contentChecksum = new CRC32C();
   private int writtenBytes;
   private int blockOffset;
-  private int blockEntryCount;
   private int entryCount;
   private long firstHash;
   private long lastHash;
@@ -50,7 +50,7 @@ public final class RunWriter {
 
   /** Appends {@code entry}. Entries with equal hashes share a block, so a lookup reads one. */
   public void add(long hash, EntryCursor entry, long deadline) throws IOException {
-    if ((buffer.getSize() - blockOffset >= BLOCK_BYTES || blockEntryCount >= BLOCK_ENTRY_COUNT)
+    if ((buffer.getSize() - blockOffset >= BLOCK_BYTES || blockHashes.size() >= BLOCK_ENTRY_COUNT)
         && hash != lastHash) {
       finishBlock();
       if (buffer.getSize() >= BUFFER_BYTES) {
@@ -58,13 +58,12 @@ public final class RunWriter {
       }
     }
     entry.copyEntry(buffer);
-    filter.add(KeyHash.mix(hash));
+    blockHashes.add(hash);
     lastHash = hash;
     lastDeadline = deadline;
     if (entryCount++ == 0) {
       firstHash = hash;
     }
-    blockEntryCount++;
   }
 
   public int getSizeBytes() {
@@ -130,7 +129,11 @@ public final class RunWriter {
     lastDeadlines.add(lastDeadline);
     blockEnds.add(getSizeBytes());
     blockOffset = buffer.getSize();
-    blockEntryCount = 0;
+    // In a loop of their own, the filter's cache misses overlap.
+    for (int index = 0; index < blockHashes.size(); index++) {
+      filter.add(KeyHash.mix(blockHashes.getLong(index)));
+    }
+    blockHashes.clear();
   }
 
   private void writeBuffer() throws IOException {
