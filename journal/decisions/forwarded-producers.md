@@ -29,7 +29,7 @@ the request does not mark. It rejects the whole request, because KafkaJS rolls b
 
 A false match now costs more than a hop, so the rejection also requires partition leader epoch 0 in the batch. According to
 their sources, aiokafka writes -1, and kafka-python writes 0 and is excluded by its default client id, `kafka-python*`.
-Neither was run. Any other client with Produce 7 or lower, no software name and leader epoch 0 is treated as KafkaJS.
+Neither was run. sarama 1.22 was refused until its default client id was excluded too. Any other client with Produce 7 or lower, no software name and leader epoch 0 is treated as KafkaJS.
 
 ## `acks=0`
 

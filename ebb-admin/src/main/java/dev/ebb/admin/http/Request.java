@@ -7,7 +7,6 @@ import java.net.HttpURLConnection;
 import java.net.SocketAddress;
 import java.net.URI;
 import java.time.Duration;
-import java.util.Locale;
 
 /**
  * An HTTP request.
@@ -38,9 +37,13 @@ public record Request(
     return new Request(method, uri, headers, localAddress, remoteAddress, body, client, suffix);
   }
 
+  public boolean hasContentType(String mediaType) {
+    return getHeader("Content-Type").split(";", -1)[0].strip().equalsIgnoreCase(mediaType);
+  }
+
   /** Returns the body, or refuses the request if its type is another or it is too large. */
   public byte[] readBody(String expectedContentType, int maxBytes) throws IOException {
-    if (!getHeader("Content-Type").toLowerCase(Locale.ROOT).startsWith(expectedContentType)) {
+    if (!hasContentType(expectedContentType)) {
       throw new HttpException(
           HttpURLConnection.HTTP_UNSUPPORTED_TYPE, "Content-Type must be " + expectedContentType);
     }

@@ -1,5 +1,6 @@
 package dev.ebb.admin.topics;
 
+import dev.ebb.admin.http.Json;
 import dev.ebb.admin.http.QueryParameters;
 import dev.ebb.admin.http.Request;
 import dev.ebb.admin.http.Response;
@@ -54,7 +55,9 @@ public final class IngressRoutes {
           "backpressure: too many bytes are in flight, so repeat the request");
     }
     try {
-      byte[] body = request.readBody(CONTENT_TYPE, MAX_BODY_BYTES);
+      byte[] body =
+          request.readBody(
+              isSingleValue(request) ? Json.CONTENT_TYPE : CONTENT_TYPE, MAX_BODY_BYTES);
       return Response.createJson(
           Map.of("records", lineBudget.runReserved(body, () -> writeBody(request, body))));
     } finally {
@@ -71,9 +74,11 @@ public final class IngressRoutes {
     boolean isAnonymous = producer.id() == ProducerBatch.NO_PRODUCER_ID;
     int sequence = isAnonymous ? 0 : (int) query.getNumber("sequence", Integer.MAX_VALUE);
     var writer = new TopicWriter(client, topic, new TopicWriter.RequestId(producer.id(), sequence));
+    var parser = new JsonLines(query.find("key"), client.getWallTimeMs());
     int recordCount =
-        new JsonLines(query.find("key"), client.getWallTimeMs())
-            .parseLines(body, firstLineNumber, writer::addRecord);
+        isSingleValue(request)
+            ? parser.parseValue(body, writer::addRecord)
+            : parser.parseLines(body, firstLineNumber, writer::addRecord);
     long fingerprint =
         isAnonymous
             ? 0
@@ -85,6 +90,10 @@ public final class IngressRoutes {
       writer.flush(fingerprint);
     }
     return recordCount;
+  }
+
+  private static boolean isSingleValue(Request request) {
+    return request.hasContentType(Json.CONTENT_TYPE);
   }
 
   private ProducerToken identifyProducer(QueryParameters query, TopicSettings settings) {

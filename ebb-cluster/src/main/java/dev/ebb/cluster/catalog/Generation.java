@@ -1,6 +1,8 @@
 package dev.ebb.cluster.catalog;
 
 import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.compat.Revision;
+import dev.ebb.api.compat.Since;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -9,10 +11,20 @@ import org.jspecify.annotations.Nullable;
  * one.
  *
  * @param members the first is the leader, which computed the assignments
+ * @param isIncremental whether the members use the protocol of KIP-848, which has no leader
  */
 public record Generation(
-    int number, String protocolType, String protocolName, List<Member> members) {
+    int number,
+    String protocolType,
+    String protocolName,
+    List<Member> members,
+    @Since(Revision.V4) boolean isIncremental) {
   public static final Generation NONE = new Generation(0, "", "", List.of());
+
+  /** Describes a generation of the classic protocol. */
+  public Generation(int number, String protocolType, String protocolName, List<Member> members) {
+    this(number, protocolType, protocolName, members, false);
+  }
 
   /** A consumer, and the partitions that it was given. */
   public record Member(String id, Subscription subscription, Bytes assignment) {}

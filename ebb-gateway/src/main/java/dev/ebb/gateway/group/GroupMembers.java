@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** A group's members in the order in which they joined. The first is the leader. */
 final class GroupMembers {
   /** The leader's SyncGroup request has two strings for each, and a request at most 1,024. */
-  private static final int MAX_COUNT = 500;
+  static final int MAX_COUNT = 500;
 
   private final LinkedHashMap<String, GroupMember> members = new LinkedHashMap<>();
 

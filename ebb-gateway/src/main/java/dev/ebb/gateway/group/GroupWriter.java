@@ -28,6 +28,7 @@ final class GroupWriter {
   private final Runnable onConflict;
   private long revision;
   private boolean hasOffsets;
+  private boolean isClosed;
   private @Nullable String owner;
   private Update queued = new Update();
   private @Nullable Update inFlight;
@@ -86,7 +87,9 @@ final class GroupWriter {
 
   void storeOffsets(List<CommittedOffset> offsets, Consumer<Errors> callback) {
     int sizeBytes = offsets.stream().mapToInt(CommittedOffset::estimateBytes).sum();
-    if (sizeBytes > CatalogChange.MAX_PART_BYTES) {
+    if (isClosed) {
+      callback.accept(Errors.NOT_COORDINATOR);
+    } else if (sizeBytes > CatalogChange.MAX_PART_BYTES) {
       callback.accept(Errors.INVALID_COMMIT_OFFSET_SIZE);
     } else if (!catalog.isLeaderResponsive()
         || queued.offsetBytes + sizeBytes > CatalogChange.MAX_PART_BYTES) {
@@ -97,6 +100,11 @@ final class GroupWriter {
       queued.commitCallbacks.add(callback);
       sendUpdate();
     }
+  }
+
+  void close() {
+    isClosed = true;
+    failCommits(Errors.NOT_COORDINATOR);
   }
 
   /** Answers all waiting commits, of which those in flight may still take effect. */

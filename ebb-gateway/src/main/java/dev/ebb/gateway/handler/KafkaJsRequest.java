@@ -38,6 +38,7 @@ import org.jspecify.annotations.Nullable;
 final class KafkaJsRequest {
   private static final short MAX_PRODUCE_VERSION = 7;
   private static final String KAFKA_PYTHON_CLIENT_ID_PREFIX = "kafka-python";
+  private static final String SARAMA_CLIENT_ID = "sarama";
   private static final int MAX_REFRESHED_PRODUCER_COUNT = 100_000;
 
   private record DeferredWrite(
@@ -76,11 +77,14 @@ final class KafkaJsRequest {
   }
 
   /**
-   * Narrows {@link #matchesClient}. kafka-python has its default client id, and aiokafka writes
-   * leader epoch -1. Both keep a record's partition in a retry.
+   * Narrows {@link #matchesClient}. kafka-python and sarama have their default client ids, and
+   * aiokafka writes leader epoch -1. All three keep a record's partition in a retry.
    */
   static boolean matchesRequest(ProduceRequestData request, Exchange exchange) {
-    return matchesClient(exchange) && !isKafkaPython(exchange) && hasLeaderEpochZero(request);
+    return matchesClient(exchange)
+        && !isKafkaPython(exchange)
+        && !exchange.getClientId().equals(SARAMA_CLIENT_ID)
+        && hasLeaderEpochZero(request);
   }
 
   static boolean hasLeaderEpochZero(ProduceRequestData request) {

@@ -3,6 +3,7 @@ package dev.ebb.gateway.handler;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.cluster.catalog.Generation;
 import dev.ebb.cluster.io.EventLoop;
+import dev.ebb.gateway.group.ClassicMembership;
 import dev.ebb.gateway.group.GroupCoordinator;
 import dev.ebb.gateway.group.MemberIdentity;
 import java.util.HashMap;
@@ -17,7 +18,7 @@ import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.message.SyncGroupResponseData;
 import org.apache.kafka.common.protocol.Errors;
 
-/** Serves the requests by which consumers join a group, stay in it, and leave it. */
+/** Serves the requests by which classic consumers join a group, stay in it, and leave it. */
 public final class MembershipHandler {
   private static final int MIN_SESSION_TIMEOUT_MS = 1000;
   private static final int MAX_SESSION_TIMEOUT_MS = 1_800_000;
@@ -55,12 +56,13 @@ public final class MembershipHandler {
                     protocol ->
                         new Generation.Assignor(protocol.name(), Bytes.wrap(protocol.metadata())))
                 .toList());
-    coordinator.modifyGroup(
+    modifyMembers(
         request.groupId(),
-        exchange.getAuthenticator().getUser(),
+        exchange,
+        request.memberId().isEmpty(),
         onError,
-        group ->
-            group.join(
+        members ->
+            members.join(
                 request.memberId(),
                 request.protocolType(),
                 subscription,
@@ -79,37 +81,42 @@ public final class MembershipHandler {
         .assignments()
         .forEach(each -> assignments.put(each.memberId(), Bytes.wrap(each.assignment())));
     var identity = new MemberIdentity(request.memberId(), request.groupInstanceId());
-    coordinator.modifyGroup(
+    modifyMembers(
         request.groupId(),
-        exchange.getAuthenticator().getUser(),
+        exchange,
+        /* isJoining= */ false,
         error -> exchange.sendResponse(new SyncGroupResponseData().setErrorCode(error.code())),
-        group -> group.sync(identity, request.generationId(), assignments, exchange::sendResponse));
+        members ->
+            members.sync(identity, request.generationId(), assignments, exchange::sendResponse));
   }
 
   public void handleHeartbeat(HeartbeatRequestData request, Exchange exchange) {
     Consumer<Errors> respond =
         error -> exchange.sendResponse(new HeartbeatResponseData().setErrorCode(error.code()));
     var identity = new MemberIdentity(request.memberId(), request.groupInstanceId());
-    coordinator.modifyGroup(
+    modifyMembers(
         request.groupId(),
-        exchange.getAuthenticator().getUser(),
+        exchange,
+        /* isJoining= */ false,
         respond,
-        group -> respond.accept(group.acceptHeartbeat(identity, request.generationId())));
+        members -> respond.accept(members.acceptHeartbeat(identity, request.generationId())));
   }
 
   public void handleLeave(LeaveGroupRequestData request, Exchange exchange) {
     var response = new LeaveGroupResponseData();
-    coordinator.modifyGroup(
+    modifyMembers(
         request.groupId(),
-        exchange.getAuthenticator().getUser(),
+        exchange,
+        /* isJoining= */ false,
         error -> exchange.sendResponse(response.setErrorCode(error.code())),
-        group -> {
+        members -> {
           if (exchange.getVersion() < FIRST_LEAVE_VERSION_WITH_MEMBERS) {
-            response.setErrorCode(group.leave(new MemberIdentity(request.memberId(), null)).code());
+            response.setErrorCode(
+                members.leave(new MemberIdentity(request.memberId(), null)).code());
           }
           for (LeaveGroupRequestData.MemberIdentity member : request.members()) {
             Errors error =
-                group.leave(new MemberIdentity(member.memberId(), member.groupInstanceId()));
+                members.leave(new MemberIdentity(member.memberId(), member.groupInstanceId()));
             response
                 .members()
                 .add(
@@ -122,8 +129,37 @@ public final class MembershipHandler {
         });
   }
 
+  /**
+   * Returns the error for a client whose group uses the other protocol. One that joins retries, so
+   * an application can change its protocol in a rolling restart.
+   */
+  static Errors getProtocolError(boolean isJoining) {
+    return isJoining ? Errors.COORDINATOR_LOAD_IN_PROGRESS : Errors.UNKNOWN_MEMBER_ID;
+  }
+
+  private void modifyMembers(
+      String groupId,
+      Exchange exchange,
+      boolean isJoining,
+      Consumer<Errors> onError,
+      Consumer<ClassicMembership> action) {
+    coordinator.modifyGroup(
+        groupId,
+        exchange.getAuthenticator().getUser(),
+        onError,
+        group ->
+            group
+                .selectClassic()
+                .ifPresentOrElse(action, () -> onError.accept(getProtocolError(isJoining))));
+  }
+
   private void removeMember(String groupId, String memberId) {
     coordinator.accessGroup(
-        groupId, _ -> {}, group -> group.leave(new MemberIdentity(memberId, null)));
+        groupId,
+        _ -> {},
+        group ->
+            group
+                .selectClassic()
+                .ifPresent(members -> members.leave(new MemberIdentity(memberId, null))));
   }
 }

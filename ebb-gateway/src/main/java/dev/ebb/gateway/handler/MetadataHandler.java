@@ -116,6 +116,8 @@ public final class MetadataHandler {
     }
     var description =
         new MetadataResponseTopic().setName(topic.name()).setTopicId(directory.getTopicId(topic));
+    // Subscriptions by pattern and MirrorMaker skip internal topics, and could not read an input.
+    description.setIsInternal(topic.isInput());
     for (int index = 0; index < topic.partitionCount(); index++) {
       var partition = new MetadataResponsePartition().setPartitionIndex(index);
       Leader leader = directory.findLeader(topic, index);

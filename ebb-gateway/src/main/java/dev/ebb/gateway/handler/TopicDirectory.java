@@ -8,6 +8,7 @@ import dev.ebb.worker.topic.TopicService.Leader;
 import dev.ebb.worker.topic.TopicService.TopicDescriptor;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.function.Predicate;
@@ -25,6 +26,10 @@ public final class TopicDirectory {
     this.service = service;
     this.localNode = localNode;
     proxies = new OutputProxies(loop, service);
+  }
+
+  List<TopicDescriptor> listTopics() {
+    return service.getTopics();
   }
 
   @Nullable TopicDescriptor findTopic(String name) {

@@ -13,6 +13,7 @@ import dev.ebb.gateway.handler.Exchange;
 import dev.ebb.gateway.handler.FetchHandler;
 import dev.ebb.gateway.handler.FindCoordinatorHandler;
 import dev.ebb.gateway.handler.ForwardingOutputReader;
+import dev.ebb.gateway.handler.IncrementalMembershipHandler;
 import dev.ebb.gateway.handler.InitProducerIdHandler;
 import dev.ebb.gateway.handler.ListOffsetsHandler;
 import dev.ebb.gateway.handler.MembershipHandler;
@@ -31,6 +32,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
@@ -58,7 +60,7 @@ import org.jspecify.annotations.Nullable;
 /** Parses requests, and binds each to the handler of its API. */
 final class RequestParser {
   private final Map<ApiKeys, Api<?>> apis = new TreeMap<>();
-  private final ApiVersionsHandler apiVersions = new ApiVersionsHandler();
+  private final ApiVersionsHandler apiVersions;
 
   RequestParser(
       EventLoop loop,
@@ -68,6 +70,7 @@ final class RequestParser {
       PendingBatches pendingBatches,
       RemotePartitions remotePartitions,
       @Nullable URI adminUrl) {
+    apiVersions = new ApiVersionsHandler(service, localNode);
     var directory = new TopicDirectory(loop, service, localNode);
     var outputs = new ForwardingOutputReader(service, remotePartitions, directory);
     var metadata = new MetadataHandler(service, directory);
@@ -88,7 +91,7 @@ final class RequestParser {
     // librdkafka enables a feature only if the ranges include certain old versions: compression
     // needs Produce 0 and FindCoordinator 0, idempotence InitProducerId 0, and batches Fetch 4.
     // No client that is offered version 3 of Produce sends an older one, and parsing rejects it.
-    addApi(ApiKeys.API_VERSIONS, 0, 4, ApiVersionsRequestData::new, apiVersions::handleRequest);
+    addApi(ApiKeys.API_VERSIONS, 0, 5, ApiVersionsRequestData::new, apiVersions::handleRequest);
     addApi(
         ApiKeys.SASL_HANDSHAKE,
         0,
@@ -104,7 +107,7 @@ final class RequestParser {
         SaslAuthenticateRequestData::new,
         (request, exchange) ->
             exchange.sendResponse(exchange.getAuthenticator().answerScramMessage(request)));
-    addApi(ApiKeys.METADATA, 0, 12, MetadataRequestData::new, metadata::handleRequest);
+    addApi(ApiKeys.METADATA, 0, 13, MetadataRequestData::new, metadata::handleRequest);
     addApi(
         ApiKeys.INIT_PRODUCER_ID,
         0,
@@ -121,6 +124,12 @@ final class RequestParser {
         FindCoordinatorRequestData::new,
         findCoordinator::handleRequest);
     addGroupApis(new MembershipHandler(loop, groups), new OffsetHandler(groups, directory));
+    addApi(
+        ApiKeys.CONSUMER_GROUP_HEARTBEAT,
+        0,
+        1,
+        ConsumerGroupHeartbeatRequestData::new,
+        new IncrementalMembershipHandler(loop, groups, directory)::handleHeartbeat);
     addAdminApis(new AdminHandler(loop, service.getCatalog(), groups, directory, adminUrl));
   }
 
@@ -153,7 +162,7 @@ final class RequestParser {
     addApi(ApiKeys.SYNC_GROUP, 0, 3, SyncGroupRequestData::new, membership::handleSync);
     addApi(ApiKeys.HEARTBEAT, 0, 3, HeartbeatRequestData::new, membership::handleHeartbeat);
     addApi(ApiKeys.LEAVE_GROUP, 0, 3, LeaveGroupRequestData::new, membership::handleLeave);
-    addApi(ApiKeys.OFFSET_COMMIT, 2, 7, OffsetCommitRequestData::new, offsets::handleCommit);
+    addApi(ApiKeys.OFFSET_COMMIT, 2, 9, OffsetCommitRequestData::new, offsets::handleCommit);
     addApi(ApiKeys.OFFSET_FETCH, 1, 7, OffsetFetchRequestData::new, offsets::handleFetch);
   }
 

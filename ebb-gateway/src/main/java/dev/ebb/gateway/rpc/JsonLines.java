@@ -52,19 +52,33 @@ public final class JsonLines {
       if (line.length() == 0) {
         continue;
       }
-      try {
-        if (++recordCount > MAX_RECORD_COUNT) {
-          throw new IllegalArgumentException(
-              "a request may have at most " + MAX_RECORD_COUNT + " records");
-        }
-        consumer.accept(new Message(parseKey(line), line, List.of(), timestampMs));
-      } catch (JacksonException e) {
-        throw createLineError(lineNumber, "invalid JSON: " + JsonErrors.describeCause(line, e));
-      } catch (IllegalArgumentException e) {
-        throw createLineError(lineNumber, String.valueOf(e.getMessage()));
+      if (++recordCount > MAX_RECORD_COUNT) {
+        throw createLineError(
+            lineNumber, "a request may have at most " + MAX_RECORD_COUNT + " records");
       }
+      parseRecord(line, lineNumber, consumer);
     }
     return recordCount;
+  }
+
+  /** Like {@link #parseLines}, for one value that may span several lines. */
+  public int parseValue(byte[] text, Consumer<Message> consumer) {
+    Bytes value = trimLine(text, 0, text.length);
+    if (value.length() == 0) {
+      throw createLineError(1, "the body has no JSON value");
+    }
+    parseRecord(value, 1, consumer);
+    return 1;
+  }
+
+  private void parseRecord(Bytes line, long lineNumber, Consumer<Message> consumer) {
+    try {
+      consumer.accept(new Message(parseKey(line), line, List.of(), timestampMs));
+    } catch (JacksonException e) {
+      throw createLineError(lineNumber, "invalid JSON: " + JsonErrors.describeCause(line, e));
+    } catch (IllegalArgumentException e) {
+      throw createLineError(lineNumber, String.valueOf(e.getMessage()));
+    }
   }
 
   /** Checks the whole line, and returns its key. */
@@ -141,7 +155,7 @@ public final class JsonLines {
   }
 
   private static boolean isWhiteSpace(byte character) {
-    return character == ' ' || character == '\t' || character == '\r';
+    return character == ' ' || character == '\t' || character == '\r' || character == '\n';
   }
 
   private static RpcException createLineError(long lineNumber, String cause) {

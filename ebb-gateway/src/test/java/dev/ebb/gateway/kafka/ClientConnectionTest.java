@@ -36,6 +36,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ClientConnectionTest {
@@ -95,7 +96,20 @@ class ClientConnectionTest {
     client.sendBytes(ByteBuffer.wrap(frame).putShort(6, (short) 99).array());
     var response = client.readResponse(ApiVersionsResponseData.class);
     assertThat(response.errorCode()).isEqualTo(Errors.UNSUPPORTED_VERSION.code());
-    assertThat(response.apiKeys().find(ApiKeys.API_VERSIONS.id).maxVersion()).isEqualTo((short) 4);
+    assertThat(response.apiKeys().find(ApiKeys.API_VERSIONS.id).maxVersion()).isEqualTo((short) 5);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "test-cluster, 0, NONE",
+    "test-cluster, 1, REBOOTSTRAP_REQUIRED",
+    "earlier-cluster, 0, REBOOTSTRAP_REQUIRED"
+  })
+  void tellsAClientThatExpectsAnotherNodeToBootstrapAgain(
+      String clusterId, int nodeId, Errors expected) throws IOException {
+    var request = new ApiVersionsRequestData().setClusterId(clusterId).setNodeId(nodeId);
+    assertThat(client.call(request, 5, ApiVersionsResponseData.class).errorCode())
+        .isEqualTo(expected.code());
   }
 
   @Test

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.GroupListing;
@@ -23,9 +24,11 @@ import org.apache.kafka.clients.consumer.CooperativeStickyAssignor;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.RangeAssignor;
+import org.apache.kafka.clients.consumer.SubscriptionPattern;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.FencedInstanceIdException;
 import org.apache.kafka.common.errors.GroupNotEmptyException;
+import org.apache.kafka.common.errors.InvalidRegularExpression;
 import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.TopicExistsException;
@@ -34,6 +37,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the real KafkaConsumer and Admin against the group coordinators of two gateways. */
@@ -52,11 +57,19 @@ class ConsumerGroupTest {
     consumers.forEach(KafkaConsumer::close);
   }
 
+  static List<Map<String, ?>> listAssignors() {
+    return List.of(
+        Map.of("partition.assignment.strategy", RangeAssignor.class.getName()),
+        Map.of("partition.assignment.strategy", CooperativeStickyAssignor.class.getName()),
+        Map.of("group.protocol", "consumer"),
+        Map.of("group.protocol", "consumer", "group.remote.assignor", "range"));
+  }
+
   @ParameterizedTest
-  @ValueSource(classes = {RangeAssignor.class, CooperativeStickyAssignor.class})
-  void sharesPartitionsAndResumesFromCommittedOffsets(Class<?> assignor) {
-    Map<String, ?> settings =
-        Map.of("partition.assignment.strategy", assignor.getName(), "enable.auto.commit", true);
+  @MethodSource("listAssignors")
+  void sharesPartitionsAndResumesFromCommittedOffsets(Map<String, ?> assignor) {
+    var settings = new HashMap<String, Object>(assignor);
+    settings.put("enable.auto.commit", true);
     var first = subscribe(settings);
     appendAndReceive("a");
     var second = subscribe(settings);
@@ -69,9 +82,16 @@ class ConsumerGroupTest {
     assertThat(second.assignment()).hasSize(PARTITION_COUNT);
   }
 
-  @Test
-  void keepsItsGenerationWhenTheCoordinatorMoves() throws Exception {
-    var consumer = subscribe(Map.of("bootstrap.servers", "127.0.0.1:" + cluster.getPort(1)));
+  @ParameterizedTest
+  @ValueSource(strings = {"classic", "consumer"})
+  void keepsItsGenerationWhenTheCoordinatorMoves(String protocol) throws Exception {
+    var consumer =
+        subscribe(
+            Map.of(
+                "group.protocol",
+                protocol,
+                "bootstrap.servers",
+                "127.0.0.1:" + cluster.getPort(1)));
     appendAndReceive("a");
     int generation = consumer.groupMetadata().generationId();
     try (var admin = createAdmin()) {
@@ -85,9 +105,10 @@ class ConsumerGroupTest {
     assertThat(consumer.groupMetadata().generationId()).isEqualTo(generation);
   }
 
-  @Test
-  void keepsConsumingButCannotCommitWithoutALeader() {
-    var consumer = subscribe(Map.of());
+  @ParameterizedTest
+  @ValueSource(strings = {"classic", "consumer"})
+  void keepsConsumingButCannotCommitWithoutALeader(String protocol) {
+    var consumer = subscribe(Map.of("group.protocol", protocol));
     appendAndReceive("a");
     cluster.updateCatalog(catalog -> catalog.setHasLeader(false));
     assertThatThrownBy(() -> consumer.commitSync(Duration.ofMillis(200)))
@@ -163,6 +184,69 @@ class ConsumerGroupTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"classic, consumer", "consumer, classic"})
+  void changesItsProtocolInARollingRestart(String earlierProtocol, String laterProtocol) {
+    var earlier = subscribe(Map.of("group.protocol", earlierProtocol, "enable.auto.commit", true));
+    appendAndReceive("a");
+    var later = subscribe(Map.of("group.protocol", laterProtocol));
+    later.poll(Duration.ofSeconds(1));
+    appendAndReceive("b");
+    assertThat(later.assignment()).isEmpty();
+
+    consumers.remove(earlier);
+    earlier.close();
+    appendAndReceive("c");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"classic", "consumer"})
+  void matchesNoInputTopicByAPattern(String protocol) {
+    var consumer = subscribe(Map.of("group.protocol", protocol));
+    consumer.unsubscribe();
+    if (protocol.equals("classic")) {
+      consumer.subscribe(Pattern.compile(".*"));
+    } else {
+      consumer.subscribe(new SubscriptionPattern(".*"));
+    }
+    appendAndReceive("a");
+    assertThat(consumer.assignment())
+        .contains(OUTPUT_0)
+        .noneMatch(each -> each.topic().equals(FakeCluster.INPUT));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"(", "((a{1000}){1000}){1000}"})
+  void refusesAnInvalidOrHugePattern(String pattern) {
+    var consumer = subscribe(Map.of("group.protocol", "consumer"));
+    consumer.unsubscribe();
+    consumer.subscribe(new SubscriptionPattern(pattern));
+    assertThatThrownBy(() -> pollUntil(() -> false)).isInstanceOf(InvalidRegularExpression.class);
+  }
+
+  @Test
+  void keepsAStaticMembersPartitionsThroughItsRestart() throws Exception {
+    Map<String, ?> settings = Map.of("group.protocol", "consumer", "group.instance.id", "static");
+    var first = subscribe(settings);
+    var other = subscribe(Map.of("group.protocol", "consumer"));
+    pollUntil(() -> first.assignment().size() == 2 && other.assignment().size() == 2);
+    Set<TopicPartition> partitions = first.assignment();
+    consumers.remove(first);
+    first.close();
+
+    var successor = subscribe(settings);
+    pollUntil(() -> !successor.assignment().isEmpty());
+    assertThat(successor.assignment()).isEqualTo(partitions);
+    assertThatThrownBy(
+            () -> other.commitSync(Map.of(partitions.iterator().next(), new OffsetAndMetadata(0))))
+        .isInstanceOf(CommitFailedException.class);
+    try (var admin = createAdmin()) {
+      assertThat(admin.describeConsumerGroups(List.of(GROUP)).all().get().get(GROUP).members())
+          .map(member -> member.assignment().topicPartitions())
+          .containsExactlyInAnyOrder(partitions, other.assignment());
+    }
+  }
+
   @Test
   void explainsWhyItCreatesNoTopic() {
     try (var admin = createAdmin()) {
@@ -180,8 +264,10 @@ class ConsumerGroupTest {
 
   private KafkaConsumer<String, String> subscribe(Map<String, ?> settings) {
     var config = new HashMap<String, Object>(settings);
-    config.putAll(
-        Map.of("group.id", GROUP, "auto.offset.reset", "earliest", "heartbeat.interval.ms", 50));
+    config.putAll(Map.of("group.id", GROUP, "auto.offset.reset", "earliest"));
+    if (!"consumer".equals(settings.get("group.protocol"))) {
+      config.put("heartbeat.interval.ms", 50);
+    }
     config.putIfAbsent("enable.auto.commit", false);
     var consumer = cluster.createConsumer(config);
     consumer.subscribe(List.of(OUTPUT));

@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** The coordinators' catalog in memory. It belongs to one loop. */
-final class FakeCatalog implements CatalogClient {
+public final class FakeCatalog implements CatalogClient {
   private final Catalog catalog = new Catalog(Catalog.Snapshot.EMPTY);
   private final List<Runnable> delayedRequests = new ArrayList<>();
   private boolean hasLeader = true;
@@ -19,7 +19,7 @@ final class FakeCatalog implements CatalogClient {
   private boolean areChangesDelayed;
 
   /** Queries overtake delayed changes, as they do a change that Raft has not committed yet. */
-  void setChangesDelayed(boolean areChangesDelayed) {
+  public void setChangesDelayed(boolean areChangesDelayed) {
     this.areChangesDelayed = areChangesDelayed;
     if (!areChangesDelayed) {
       delayedChanges.forEach(this::runOnLeader);

@@ -21,6 +21,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListTopicsOptions;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -283,7 +284,9 @@ class JavaClientTest {
           .hasSize(PARTITION_COUNT);
       assertThatThrownBy(admin.describeTopics(List.of("missing")).allTopicNames()::get)
           .hasCauseInstanceOf(UnknownTopicOrPartitionException.class);
-      assertThat(admin.listTopics().names().get()).containsExactlyInAnyOrder(INPUT, OUTPUT);
+      assertThat(admin.listTopics().names().get()).containsExactly(OUTPUT);
+      assertThat(admin.listTopics(new ListTopicsOptions().listInternal(true)).names().get())
+          .containsExactlyInAnyOrder(INPUT, OUTPUT);
     }
   }
 

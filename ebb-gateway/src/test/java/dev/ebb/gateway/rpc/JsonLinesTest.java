@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -23,6 +24,23 @@ class JsonLinesTest {
     assertThat(parse(text.getBytes(StandardCharsets.UTF_8)))
         .map(message -> message.key().decodeUtf8() + " " + message.value().decodeUtf8())
         .containsExactly("7 {\"id\":7}", "ü {\"a\":{\"id\":1},\"id\":\"ü\"}");
+  }
+
+  @Test
+  void readsOneValueOfSeveralLines() {
+    var messages = new ArrayList<Message>();
+    var parser = new JsonLines("id", 0);
+    parser.parseValue(
+        "\uFEFF\n{\r\n \"id\": 7\r\n}\r\n".getBytes(StandardCharsets.UTF_8), messages::add);
+
+    assertThat(messages)
+        .map(message -> message.key().decodeUtf8() + " " + message.value().decodeUtf8())
+        .containsExactly("7 {\r\n \"id\": 7\r\n}");
+    assertThatThrownBy(
+            () ->
+                parser.parseValue(
+                    "{\"id\":1}\n{\"id\":2}".getBytes(StandardCharsets.UTF_8), messages::add))
+        .hasMessageContaining("more than one JSON value");
   }
 
   @ParameterizedTest
