@@ -396,6 +396,7 @@ public final class Worker implements AutoCloseable {
         startTicksUnlessStandby();
         groupCommit.onMembersChanged();
         handoffs.onMembersChanged();
+        table.onMembersChanged();
         suspectAbsentPeers();
       }
     }

@@ -40,6 +40,6 @@ public record WorkerEnvironment(
     Duration recordTimeout,
     Duration checkpointInterval,
     boolean isWarmUp) {
-  /** Bounds how long a task pins the shared log, and so how long a drain takes. */
-  public static final Duration MAX_CHECKPOINT_INTERVAL = Duration.ofSeconds(10);
+  /** Bounds how long a task pins the shared log. */
+  public static final Duration MAX_CHECKPOINT_INTERVAL = Duration.ofSeconds(30);
 }

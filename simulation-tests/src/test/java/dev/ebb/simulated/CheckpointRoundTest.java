@@ -14,6 +14,7 @@ import dev.ebb.state.storage.Bundle;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class CheckpointRoundTest {
@@ -26,19 +27,30 @@ class CheckpointRoundTest {
   @ValueSource(ints = {3, 24})
   void workerWritesAndCommitsOncePerRoundWhateverTheShardCount(int shardCount) {
     Scenario scenario = createScenario(shardCount);
-    simulation.observeMessages(
-        sent -> {
-          if (sent.message() instanceof ControlMessage.Submit(_, Command.CommitCheckpoints _)) {
-            commitCount++;
-          }
-        });
-
+    countCommits();
     simulation.runFor(Duration.ofSeconds(100));
 
     assertThat(simulation.getObjectStore().listWrittenNames())
         .filteredOn(name -> name.startsWith(Bundle.PREFIX) || name.startsWith("tasks/"))
         .hasSizeBetween(10, 12 * WORKER_COUNT);
     assertThat(commitCount).isBetween(10, 12 * WORKER_COUNT);
+    scenario.verifyCompletion();
+  }
+
+  @ParameterizedTest(name = "with standbys: {0}")
+  @CsvSource({"true, 3, 4", "false, 9, 10"})
+  void tasksWithStandbysAreCheckpointedLessOften(
+      boolean keepsStandbys, int minRoundCount, int maxRoundCount) {
+    ClusterConfig config = createConfig(6);
+    var scenario =
+        new Scenario(
+            simulation, keepsStandbys ? config : config.withoutStandbys(), new HashChainWorkload());
+    simulation.runFor(Duration.ofSeconds(40));
+    countCommits();
+
+    simulation.runFor(Duration.ofSeconds(90));
+
+    assertThat(commitCount).isBetween(minRoundCount * WORKER_COUNT, maxRoundCount * WORKER_COUNT);
     scenario.verifyCompletion();
   }
 
@@ -61,10 +73,20 @@ class CheckpointRoundTest {
     scenario.verifyGarbageCollection();
   }
 
+  private void countCommits() {
+    simulation.observeMessages(
+        sent -> {
+          if (sent.message() instanceof ControlMessage.Submit(_, Command.CommitCheckpoints _)) {
+            commitCount++;
+          }
+        });
+  }
+
   private Scenario createScenario(int shardCount) {
-    return new Scenario(
-        simulation,
-        new ClusterConfig(1, false, WORKER_COUNT + 1, shardCount, true, 1 << 20),
-        new HashChainWorkload());
+    return new Scenario(simulation, createConfig(shardCount), new HashChainWorkload());
+  }
+
+  private static ClusterConfig createConfig(int shardCount) {
+    return new ClusterConfig(1, false, WORKER_COUNT + 1, shardCount, true, 1 << 20);
   }
 }

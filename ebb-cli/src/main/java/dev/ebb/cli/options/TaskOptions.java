@@ -13,13 +13,12 @@ public final class TaskOptions {
       description = "The time in one stage after which a record stops its task. Default: 30s.")
   private Duration recordTimeout = Duration.ofSeconds(30);
 
-  // 2s shortens a failover, but costs CPU time and object-store requests all day. Use it if
-  // failover
-  // time matters more than cost: see journal/decisions/failover-time.md.
+  // 2s shortens the failover of a task without a standby, but costs CPU time and object-store
+  // requests all day: see journal/decisions/failover-time.md.
   @Option(
       names = "--checkpoint-interval",
       paramLabel = "DURATION",
-      description = "The longest time between checkpoints, which a failover replays. Default: 10s.")
+      description = "The longest time between checkpoints. Default: 30s.")
   private Duration checkpointInterval = WorkerEnvironment.MAX_CHECKPOINT_INTERVAL;
 
   public Duration getCheckpointInterval() {
@@ -28,7 +27,7 @@ public final class TaskOptions {
       throw new ConfigurationException(
           "--checkpoint-interval is "
               + checkpointInterval.toMillis()
-              + "ms; it must be from 1s to 10s");
+              + "ms; it must be from 1s to 30s");
     }
     return checkpointInterval;
   }

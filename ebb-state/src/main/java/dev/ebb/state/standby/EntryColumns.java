@@ -7,6 +7,7 @@ import dev.ebb.api.codec.Encoder;
 import dev.ebb.state.format.EntryCursor;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
 
 /**
  * Groups entries by the lengths of their keys and values, and stores each group by byte position.
@@ -62,11 +63,21 @@ final class EntryColumns {
                 .formatted(count, keyLength, valueLength));
       }
       Bytes columns = decoder.readRaw((int) (count * width));
+      if (count == 1) {
+        EntryCursor.writeHeader(entries, keyLength, (int) valueLength);
+        entries.writeRaw(columns.array(), columns.offset(), columns.length());
+        continue;
+      }
+      int[] keyOffsets = new int[(int) count];
       for (int index = 0; index < count; index++) {
         EntryCursor.writeHeader(entries, keyLength, (int) valueLength);
-        int offset = entries.extend((int) width);
-        gatherEntry(columns, index, (int) count, entries.getArray(), offset);
+        keyOffsets[index] = entries.extend((int) width);
       }
+      ByteMatrices.transposeRows(
+          columns.array(),
+          listColumnOffsets(columns.offset(), (int) width, (int) count),
+          entries.getArray(),
+          keyOffsets);
     }
     return entries.asBytes();
   }
@@ -81,25 +92,16 @@ final class EntryColumns {
       return;
     }
     int start = target.extend(count * width);
-    byte[] columns = target.getArray();
-    for (int index = 0; index < count; index++) {
-      int offset = group.keyOffsets.getInt(index);
-      for (int column = 0; column < width; column++) {
-        columns[start + column * count + index] = source[offset + column];
-      }
-    }
+    ByteMatrices.transposeRows(
+        source,
+        group.keyOffsets.toIntArray(),
+        target.getArray(),
+        listColumnOffsets(start, width, count));
   }
 
-  private static void gatherEntry(Bytes columns, int index, int count, byte[] target, int offset) {
-    byte[] source = columns.array();
-    int start = columns.offset() + index;
-    int width = columns.length() / count;
-    if (count == 1) {
-      System.arraycopy(source, start, target, offset, width);
-      return;
-    }
-    for (int column = 0; column < width; column++) {
-      target[offset + column] = source[start + column * count];
-    }
+  private static int[] listColumnOffsets(int startOffset, int width, int entryCount) {
+    int[] offsets = new int[width];
+    Arrays.setAll(offsets, column -> startOffset + column * entryCount);
+    return offsets;
   }
 }

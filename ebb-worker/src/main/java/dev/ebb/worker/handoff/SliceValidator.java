@@ -1,5 +1,6 @@
 package dev.ebb.worker.handoff;
 
+import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.DecodingException;
 import dev.ebb.cluster.metadata.Layout;
@@ -24,8 +25,11 @@ final class SliceValidator {
     }
     int recordCount = 0;
     long validLinkIndex = -1;
+    var record = new Decoder(Bytes.EMPTY);
     for (var records = new Decoder(slice.payload()); records.getRemaining() > 0; recordCount++) {
-      long linkIndex = HandoffHeader.getLinkIndex(new Decoder(records.readBytes()).readVarLong());
+      int length = records.readLength();
+      record.reset(slice.payload().array(), records.advance(length), length);
+      long linkIndex = HandoffHeader.getLinkIndex(record.readVarLong());
       if (linkIndex != validLinkIndex && !connectsTasks(linkIndex, slice, layout)) {
         throw new DecodingException(
             "link " + linkIndex + " is no edge from " + slice.source() + " to " + slice.target());

@@ -20,6 +20,17 @@ final class CheckpointScheduler {
   /** Bounds the rate of object-store writes, unless a task is urgent. */
   private static final long MIN_INTERVAL_NANOS = Duration.ofSeconds(5).toNanos();
 
+  /** Without a standby, or while a departing node's log replicas wait to become obsolete. */
+  private static final long SHORT_INTERVAL_NANOS = Duration.ofSeconds(10).toNanos();
+
+  /** Covers two short intervals, since the first round may precede the log's change of replicas. */
+  private static final long MEMBER_CHANGE_NANOS = 2 * SHORT_INTERVAL_NANOS;
+
+  /**
+   * Bounds the CPU time of the replay when the standbys are lost too, as in a cluster's restart.
+   */
+  private static final long MAX_TOTAL_REPLAY_NANOS = Duration.ofSeconds(10).toNanos();
+
   private static final Duration CAPTURE_TIMEOUT = Duration.ofMillis(500);
   private static final long CAPTURE_COST_NANOS = Duration.ofMillis(1).toNanos();
   private static final long BLOCK_END_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
@@ -37,13 +48,17 @@ final class CheckpointScheduler {
   private @Nullable CheckpointRound openRound;
   private long roundCount;
   private long startNanos;
-  private long intervalNanos;
+  private long memberChangeNanos;
+
+  /** Shortens the intervals, which spreads the rounds of workers that started together. */
+  private double intervalFactor;
 
   CheckpointScheduler(WorkerServices worker, Duration interval, Predicate<TaskId> isLocal) {
     this.worker = worker;
     maxIntervalNanos = interval.toNanos();
     collector = new BundleCollector(worker, isLocal);
     startNanos = worker.loop().getNanoTime();
+    memberChangeNanos = startNanos;
   }
 
   void addTask(OwnedTask owned) {
@@ -70,6 +85,10 @@ final class CheckpointScheduler {
     }
   }
 
+  void onMembersChanged() {
+    memberChangeNanos = worker.loop().getNanoTime();
+  }
+
   void tick(long nowNanos) {
     pendingCaptures.removeIf(checkpointer -> checkpointer.getOwnedTask().isClosed());
     checkpointers.removeIf(checkpointer -> checkpointer.getOwnedTask().isClosed());
@@ -79,32 +98,43 @@ final class CheckpointScheduler {
     closeRoundIfCaptured();
     closedRounds.removeIf(CheckpointRound::isFinished);
     closedRounds.forEach(CheckpointRound::uploadIfComplete);
-    if (closedRounds.isEmpty() && awaitedTasks.isEmpty() && isRoundDue(nowNanos - startNanos)) {
+    if (closedRounds.isEmpty() && awaitedTasks.isEmpty() && isRoundDue(nowNanos)) {
       startRound(nowNanos);
     }
     collector.startProbeIfDue(nowNanos);
   }
 
-  private boolean isRoundDue(long elapsedNanos) {
-    boolean isReplayLong =
-        checkpointers.stream().mapToLong(TaskCheckpointer::getReplayNanos).sum()
-            > TaskCheckpointer.MAX_REPLAY_NANOS;
+  private boolean isRoundDue(long nowNanos) {
+    long totalReplayNanos = 0;
+    long failoverReplayNanos = 0;
+    long dueNanos = maxIntervalNanos;
+    boolean canStart = false;
     for (TaskCheckpointer task : checkpointers) {
-      long dueNanos =
-          isReplayLong || task.needsEarlierLog()
-              ? Math.min(MIN_INTERVAL_NANOS, intervalNanos)
-              : intervalNanos;
-      if (task.canStart() && (elapsedNanos >= dueNanos || task.isUrgent())) {
-        return true;
+      boolean hasStandby = task.getOwnedTask().hasCurrentStandby();
+      totalReplayNanos += task.getReplayNanos();
+      failoverReplayNanos += hasStandby ? 0 : task.getReplayNanos();
+      if (task.canStart()) {
+        if (task.isUrgent()) {
+          return true;
+        }
+        canStart = true;
+        if (task.needsEarlierLog()) {
+          dueNanos = Math.min(dueNanos, MIN_INTERVAL_NANOS);
+        } else if (!hasStandby || nowNanos - memberChangeNanos < MEMBER_CHANGE_NANOS) {
+          dueNanos = Math.min(dueNanos, SHORT_INTERVAL_NANOS);
+        }
       }
     }
-    return false;
+    if (failoverReplayNanos > TaskCheckpointer.MAX_REPLAY_NANOS
+        || totalReplayNanos > MAX_TOTAL_REPLAY_NANOS) {
+      dueNanos = Math.min(dueNanos, MIN_INTERVAL_NANOS);
+    }
+    return canStart && nowNanos - startNanos >= intervalFactor * dueNanos;
   }
 
   private void startRound(long nowNanos) {
     startNanos = nowNanos;
-    // The jitter spreads the rounds of workers that started together.
-    intervalNanos = worker.loop().getRandom().nextLong(maxIntervalNanos * 9 / 10, maxIntervalNanos);
+    intervalFactor = worker.loop().getRandom().nextDouble(0.9, 1);
     BackgroundJob job = worker.background().createJob(Priority.CHECKPOINT);
     job.setDeadline(CAPTURE_TIMEOUT, checkpointers.size() * CAPTURE_COST_NANOS);
     awaitedTasks.addAll(checkpointers);

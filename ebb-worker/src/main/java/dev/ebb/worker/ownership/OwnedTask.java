@@ -21,6 +21,9 @@ public final class OwnedTask {
     void onUploaded(Checkpoint checkpoint);
 
     void onCommitted();
+
+    /** Returns whether a failover would start from a recent cut instead of the checkpoint. */
+    boolean isStandbyCurrent();
   }
 
   private final Task task;
@@ -86,6 +89,10 @@ public final class OwnedTask {
 
   void setInBackup(boolean isInBackup) {
     this.isInBackup = isInBackup;
+  }
+
+  boolean hasCurrentStandby() {
+    return observer != null && observer.isStandbyCurrent();
   }
 
   void recordCapture(TaskSnapshot snapshot) {

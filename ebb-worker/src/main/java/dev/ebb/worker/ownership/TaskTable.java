@@ -183,6 +183,10 @@ public final class TaskTable implements AutoCloseable {
   }
 
   /** Prepares the tasks for a group commit, and starts a checkpoint if one is due. */
+  public void onMembersChanged() {
+    checkpoints.onMembersChanged();
+  }
+
   public void tick() {
     worker.taskServices().limits().setTaskCount(tasks.size());
     long nowMs = worker.loop().getWallTimeMs();

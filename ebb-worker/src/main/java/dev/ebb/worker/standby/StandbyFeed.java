@@ -34,6 +34,7 @@ public final class StandbyFeed implements OwnedTask.CheckpointObserver {
   private static final long PRODUCER_BYTES = 64;
   private static final long CHANNEL_BYTES = 8;
   private static final long MAX_LAG_NANOS = Duration.ofSeconds(45).toNanos();
+  private static final long MAX_CURRENT_LAG_NANOS = Duration.ofSeconds(3).toNanos();
   private static final Duration SPILL_POLL_INTERVAL = Duration.ofMillis(1);
 
   /** A migration to the feed's standby. */
@@ -64,6 +65,7 @@ public final class StandbyFeed implements OwnedTask.CheckpointObserver {
   private StandbyMessage.@Nullable Handover handover;
   private long captureCutNumber;
   private long cutBlockNumber;
+  private long reportedExecutionNanos;
   private int cutEpoch;
   private boolean isCutRequested;
   private boolean isPolling;
@@ -88,6 +90,7 @@ public final class StandbyFeed implements OwnedTask.CheckpointObserver {
     this.link = link;
     this.onClosed = onClosed;
     task = owned.getTask();
+    reportedExecutionNanos = task.getTotalExecutionNanos();
     cuts = new PendingCuts(task, services.worker().taskServices(), this::advance);
     stream = link.addFeed(this);
   }
@@ -220,6 +223,18 @@ public final class StandbyFeed implements OwnedTask.CheckpointObserver {
     link.send(new StandbyMessage.Committed(stream));
   }
 
+  @Override
+  public boolean isStandbyCurrent() {
+    return isSeeded && cuts.getAgeNanos() < MAX_CURRENT_LAG_NANOS && allowsPeriodicCuts();
+  }
+
+  /** Returns the task's execution time since the last call. */
+  long takeExecutionNanos() {
+    long previousNanos = reportedExecutionNanos;
+    reportedExecutionNanos = task.getTotalExecutionNanos();
+    return reportedExecutionNanos - previousNanos;
+  }
+
   void start() {
     task.runBetweenBlocks(
         () -> {
@@ -249,7 +264,7 @@ public final class StandbyFeed implements OwnedTask.CheckpointObserver {
     } else if (migration == null && cuts.getAgeNanos() > MAX_LAG_NANOS) {
       close("the standby lags by over " + MAX_LAG_NANOS / 1_000_000_000 + " s");
     } else if (sender != null) {
-      if (isCutDue && cuts.isEmpty() && task.getQueuedBytes() <= MAX_PERIODIC_QUEUED_BYTES) {
+      if (isCutDue && cuts.isEmpty() && allowsPeriodicCuts()) {
         requestCut();
       }
       cuts.commitOverdueBlocks();
@@ -330,6 +345,10 @@ public final class StandbyFeed implements OwnedTask.CheckpointObserver {
             }
           });
     }
+  }
+
+  private boolean allowsPeriodicCuts() {
+    return task.getQueuedBytes() <= MAX_PERIODIC_QUEUED_BYTES;
   }
 
   private boolean hasChanges() {

@@ -13,19 +13,26 @@ import java.util.Map;
 
 /** An owner's connection to one worker, which carries the feeds of all its standbys there. */
 final class StandbyLink implements Receiver<StandbyMessage> {
-  /** A longer interval sends a row that keeps changing less often, and leaves more to replay. */
-  private static final long CUT_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long MIN_CUT_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long MAX_CUT_INTERVAL_NANOS = Duration.ofSeconds(4).toNanos();
+
+  /**
+   * The execution time between two cuts, which the holder repeats in a failover. With more, a row
+   * that keeps changing is sent less often: see journal/decisions/cluster-cost.md.
+   */
+  private static final long CUT_EXECUTION_NANOS = Duration.ofMillis(300).toNanos();
 
   private final Incarnation holder;
   private final Connection<StandbyMessage> connection;
   private final Map<Long, StandbyFeed> feeds = new LinkedHashMap<>();
   private long streamCount;
-  private long nextCutNanos;
+  private long cutNanos;
+  private long uncutExecutionNanos;
 
   StandbyLink(WorkerServices worker, Member holder) {
     this.holder = holder.getIncarnation();
     EventLoop loop = worker.loop();
-    nextCutNanos = loop.getNanoTime() + loop.getRandom().nextLong(CUT_INTERVAL_NANOS);
+    cutNanos = loop.getNanoTime() - loop.getRandom().nextLong(MAX_CUT_INTERVAL_NANOS);
     connection =
         worker
             .network()
@@ -56,10 +63,17 @@ final class StandbyLink implements Receiver<StandbyMessage> {
 
   /** All feeds cut at the same tick, so that their deltas leave in one burst. */
   void tick(long nowNanos) {
-    boolean isCutDue = nowNanos - nextCutNanos >= 0;
+    for (StandbyFeed feed : feeds.values()) {
+      uncutExecutionNanos += feed.takeExecutionNanos();
+    }
+    boolean isCutDue =
+        nowNanos - cutNanos
+            >= (uncutExecutionNanos < CUT_EXECUTION_NANOS
+                ? MAX_CUT_INTERVAL_NANOS
+                : MIN_CUT_INTERVAL_NANOS);
     if (isCutDue) {
-      nextCutNanos +=
-          Math.ceilDiv(nowNanos - nextCutNanos + 1, CUT_INTERVAL_NANOS) * CUT_INTERVAL_NANOS;
+      cutNanos = nowNanos;
+      uncutExecutionNanos = 0;
     }
     for (StandbyFeed feed : List.copyOf(feeds.values())) {
       feed.tick(isCutDue);
