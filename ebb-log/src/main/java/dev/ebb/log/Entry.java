@@ -35,7 +35,12 @@ public record Entry(List<Part> parts) {
   }
 
   public boolean isIntact() {
-    return parts.stream().allMatch(Part::isIntact);
+    for (Part part : parts) {
+      if (!part.isIntact()) {
+        return false;
+      }
+    }
+    return true;
   }
 
   public long countBytes() {

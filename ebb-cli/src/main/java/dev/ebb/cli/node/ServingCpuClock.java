@@ -8,9 +8,11 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * The CPU time that this process spends on its load, apart from JIT compilation, which ends, and
@@ -20,7 +22,8 @@ import java.util.Optional;
  * message falls on the kernel and on the tunnel of an overlay network, outside the process.
  */
 final class ServingCpuClock {
-  private static final Path THREADS_DIRECTORY = Path.of("/proc/self/task");
+  private static final Path PROCESS_DIRECTORY = Path.of("/proc/self");
+  private static final Path THREADS_DIRECTORY = PROCESS_DIRECTORY.resolve("task");
   private static final Path MACHINE_STAT_FILE = Path.of("/proc/stat");
   private static final long NANOS_PER_TICK = 10_000_000;
 
@@ -39,6 +42,10 @@ final class ServingCpuClock {
   private final boolean isOnlyCpu =
       normalNice <= 0 && readMachineStat().stream().noneMatch(line -> line.startsWith("cpu1 "));
   private Map<Path, ThreadSample> previousSamples = Map.of();
+
+  /** Two samples have shown these at normal priority, so their files are not read again. */
+  private Set<Path> servingThreads = Set.of();
+
   private long servingTicks;
   private long compilerTicks;
   private long normalCompilerTicks;
@@ -47,7 +54,8 @@ final class ServingCpuClock {
   CpuTime getCpuTime() {
     sampleThreads();
     return new CpuTime(
-        (isOnlyCpu ? readMachineTicks() - normalCompilerTicks : servingTicks) * NANOS_PER_TICK,
+        (isOnlyCpu ? readMachineTicks() - normalCompilerTicks : readServingTicks())
+            * NANOS_PER_TICK,
         ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime(),
         getCompilerNanos(),
         backgroundTicks * NANOS_PER_TICK);
@@ -60,14 +68,19 @@ final class ServingCpuClock {
 
   private void sampleThreads() {
     var samples = new HashMap<Path, ThreadSample>();
+    var serving = new HashSet<Path>();
     try (var threads = Files.newDirectoryStream(THREADS_DIRECTORY)) {
       for (Path thread : threads) {
-        readSample(thread).ifPresent(sample -> samples.put(thread, sample));
+        if (servingThreads.contains(thread)) {
+          serving.add(thread);
+        } else {
+          readSample(thread).ifPresent(sample -> samples.put(thread, sample));
+        }
       }
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
-    // Summed as differences, so that the total does not fall when a thread exits.
+    // Summed as differences, so that the totals do not fall when a thread exits.
     samples.forEach(
         (thread, sample) -> {
           ThreadSample previous = previousSamples.get(thread);
@@ -77,11 +90,19 @@ final class ServingCpuClock {
             normalCompilerTicks += sample.nice() > normalNice ? 0 : ticks;
           } else if (sample.nice() > normalNice) {
             backgroundTicks += ticks;
-          } else {
-            servingTicks += ticks;
+          } else if (previous != null) {
+            serving.add(thread);
           }
         });
     previousSamples = samples;
+    servingThreads = serving;
+  }
+
+  /** Never falls, although each thread's ticks are rounded separately. */
+  private long readServingTicks() {
+    long processTicks = readSample(PROCESS_DIRECTORY).orElseThrow().ticks();
+    servingTicks = Math.max(servingTicks, processTicks - compilerTicks - backgroundTicks);
+    return servingTicks;
   }
 
   private static long readMachineTicks() {

@@ -209,7 +209,7 @@ public final class LogWriter implements AutoCloseable {
       return;
     }
     if (segment != null) {
-      boolean hasFailed = !segment.getReplicas().stream().allMatch(peers::isUsable);
+      boolean hasFailed = !peers.areUsable(segment.getReplicas());
       if (hasFailed && !spares.listUsable().isEmpty()) {
         leaveSegment(segment);
       } else if (isRollDue(segment)) {
@@ -236,14 +236,14 @@ public final class LogWriter implements AutoCloseable {
     if (preferred == null) {
       return false;
     }
+    for (Incarnation replica : current.getReplicas()) {
+      if (!Members.isActive(metadata, replica) && !preferred.replicas().contains(replica)) {
+        return true;
+      }
+    }
     return current.hasReachedLimit(loop.getNanoTime())
         || preferred.replicas().size() > current.getReplicas().size()
-        || spares.isLessSpreadThanPreferred(current.getReplicas())
-        || current.getReplicas().stream()
-            .anyMatch(
-                replica ->
-                    !Members.isActive(metadata, replica)
-                        && !preferred.replicas().contains(replica));
+        || spares.isLessSpreadThanPreferred(current.getReplicas());
   }
 
   private void leaveSegment(OpenSegment current) {

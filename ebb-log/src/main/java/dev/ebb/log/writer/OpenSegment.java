@@ -99,7 +99,10 @@ final class OpenSegment {
   long recordAcknowledgement(Incarnation replica, long endIndex) {
     int replicaIndex = replicas.indexOf(replica);
     acknowledgedEndIndexes[replicaIndex] = Math.max(acknowledgedEndIndexes[replicaIndex], endIndex);
-    long commonEndIndex = Arrays.stream(acknowledgedEndIndexes).min().orElseThrow();
+    long commonEndIndex = Long.MAX_VALUE;
+    for (long acknowledgedEndIndex : acknowledgedEndIndexes) {
+      commonEndIndex = Math.min(commonEndIndex, acknowledgedEndIndex);
+    }
     long byteCount = 0;
     for (; durableEndIndex < commonEndIndex; durableEndIndex++) {
       byteCount += inFlightEntries.remove().countBytes();

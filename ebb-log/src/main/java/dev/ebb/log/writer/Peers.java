@@ -77,6 +77,15 @@ final class Peers implements AutoCloseable {
     return (peer == null || peer.isResponsive) && !Members.isFenced(metadata, replica);
   }
 
+  boolean areUsable(List<Incarnation> replicas) {
+    for (Incarnation replica : replicas) {
+      if (!isUsable(replica)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /** Returns whether {@code replica} has been unusable for at least {@code duration}. */
   boolean hasFailedFor(Incarnation replica, Duration duration) {
     Peer peer = peers.get(replica);

@@ -197,14 +197,16 @@ final class Spares implements AutoCloseable {
   }
 
   private @Nullable Segment findSpare(List<Incarnation> replicas) {
-    return spares.stream()
-        .filter(spare -> spare.replicas().equals(replicas))
-        .findFirst()
-        .orElse(null);
+    for (Segment spare : spares) {
+      if (spare.replicas().equals(replicas)) {
+        return spare;
+      }
+    }
+    return null;
   }
 
   private boolean isUsable(Segment segment) {
-    return segment.replicas().stream().allMatch(peers::isUsable);
+    return peers.areUsable(segment.replicas());
   }
 
   private boolean hasInactiveReplica(Segment segment) {

@@ -99,7 +99,11 @@ public final class ParsePrefix {
   }
 
   private long countFailures() {
-    return operators.stream().mapToLong(Operator::getFailureCount).sum();
+    long failureCount = 0;
+    for (Operator operator : operators) {
+      failureCount += operator.getFailureCount();
+    }
+    return failureCount;
   }
 
   private static boolean isOnlyReader(Stage stage, Stage upstream, List<Edge> edges) {

@@ -10,7 +10,11 @@ import java.util.SplittableRandom;
  */
 public record Block(long number, long timeMs, List<Input> inputs) {
   public long countRecords() {
-    return inputs.stream().mapToLong(Input::recordCount).sum();
+    long recordCount = 0;
+    for (Input input : inputs) {
+      recordCount += input.recordCount();
+    }
+    return recordCount;
   }
 
   /** Returns false for a block that only advances the task's time. */
@@ -24,7 +28,12 @@ public record Block(long number, long timeMs, List<Input> inputs) {
   }
 
   public boolean hasSlice() {
-    return inputs.stream().anyMatch(Input.Slice.class::isInstance);
+    for (Input input : inputs) {
+      if (input instanceof Input.Slice) {
+        return true;
+      }
+    }
+    return false;
   }
 
   public int countSliceBytes() {

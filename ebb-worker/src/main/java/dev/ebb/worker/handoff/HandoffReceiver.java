@@ -184,9 +184,13 @@ final class HandoffReceiver implements Receiver<HandoffMessage> {
     }
 
     private void reportArrival(BitSet sourceChains, long recordCount) {
-      sourceChains.stream()
-          .filter(services.versions()::isPromptSender)
-          .forEach(chain -> services.groupCommit().onUrgentSlices(chain, sender));
+      for (int chain = sourceChains.nextSetBit(0);
+          chain >= 0;
+          chain = sourceChains.nextSetBit(chain + 1)) {
+        if (services.versions().isPromptSender(chain)) {
+          services.groupCommit().onUrgentSlices(chain, sender);
+        }
+      }
       if (!sender.equals(self)) {
         services.metrics().addRemoteRecords(recordCount);
       }

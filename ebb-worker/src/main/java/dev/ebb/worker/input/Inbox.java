@@ -148,7 +148,11 @@ public final class Inbox {
 
   /** Like {@link #takeUnlogged}, but keeps all unprocessed blocks. */
   public List<Block> takeProcessedUnlogged() {
-    return takeFirstUnlogged((int) unloggedBlocks.stream().takeWhile(this::isProcessed).count());
+    int count = 0;
+    while (count < unloggedBlocks.size() && isProcessed(unloggedBlocks.get(count))) {
+      count++;
+    }
+    return takeFirstUnlogged(count);
   }
 
   public boolean hasUnloggedSliceBefore(long endNumber) {
@@ -163,10 +167,11 @@ public final class Inbox {
 
   /** Returns the size of the unlogged blocks without slices. */
   public long getDeferredBatchBytes() {
-    return unloggedBlocks.stream()
-        .filter(block -> !block.hasSlice())
-        .mapToLong(block -> block.getSizeBytes())
-        .sum();
+    long byteCount = 0;
+    for (Block block : unloggedBlocks) {
+      byteCount += block.hasSlice() ? 0 : block.getSizeBytes();
+    }
+    return byteCount;
   }
 
   public long getLoggedEndNumber() {

@@ -50,6 +50,10 @@ final class DeferredRounds implements AutoCloseable {
   }
 
   private long findDeadlineNanos() {
-    return rounds.stream().mapToLong(Round::getLogDeadlineNanos).min().orElse(Long.MAX_VALUE);
+    long deadlineNanos = Long.MAX_VALUE;
+    for (Round round : rounds) {
+      deadlineNanos = Math.min(deadlineNanos, round.getLogDeadlineNanos());
+    }
+    return deadlineNanos;
   }
 }

@@ -221,7 +221,8 @@ public final class GroupCommit implements AutoCloseable {
     long deferrableBytes = round.mustLogAll() ? 0 : MAX_DEFERRED_BYTES;
     deferredRounds.addRound(round);
     boolean canDeferSlices = !round.mustLogAll() && deferredRounds.canDeferSlices();
-    List<Task> tasks = tasksToLog.stream().filter(task -> isLoggedWith(task, round)).toList();
+    var tasks = new ArrayList<>(tasksToLog);
+    tasks.removeIf(task -> !isLoggedWith(task, round));
     for (Task task : tasks) {
       LogRecord record = task.takeLogRecord(deferrableBytes, canDeferSlices);
       deferrableBytes -= task.getDeferredBatchBytes();

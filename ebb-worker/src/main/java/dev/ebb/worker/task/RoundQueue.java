@@ -64,11 +64,10 @@ final class RoundQueue implements AutoCloseable {
   /** Starts a round for the inputs that belong to no wave, unless one is about to do that. */
   void onTick() {
     tickNanos = loop.getNanoTime();
-    long delayNanos =
-        triggersByUpstream.values().stream()
-            .mapToLong(RoundTrigger::getNanosUntilOverdue)
-            .max()
-            .orElse(0);
+    long delayNanos = 0;
+    for (RoundTrigger trigger : triggersByUpstream.values()) {
+      delayNanos = Math.max(delayNanos, trigger.getNanosUntilOverdue());
+    }
     if (delayNanos == 0 || hasNextRoundPassedTick) {
       startRound();
     } else {
@@ -110,7 +109,12 @@ final class RoundQueue implements AutoCloseable {
   }
 
   boolean hasStartedRoundWith(Task task) {
-    return startedRounds.stream().anyMatch(started -> started.round.getTasks().contains(task));
+    for (StartedRound started : startedRounds) {
+      if (started.round.getTasks().contains(task)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   boolean hasRoundWith(Task task) {
