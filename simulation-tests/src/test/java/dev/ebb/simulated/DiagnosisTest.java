@@ -1,5 +1,6 @@
 package dev.ebb.simulated;
 
+import static dev.ebb.worker.WorkerEnvironment.MAX_CHECKPOINT_INTERVAL;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ebb.simulated.client.SimulatedClient;
@@ -34,7 +35,7 @@ class DiagnosisTest {
   void namesAColdRead() {
     startCluster(new WriteHeavyWorkload(), 128 << 10);
     client.setActiveKeyCount(0);
-    simulation.runFor(Duration.ofSeconds(30)); // Checkpoints upload every run.
+    simulation.runFor(MAX_CHECKPOINT_INTERVAL.multipliedBy(3)); // Uploads every run.
     for (int round = 0; round < 8; round++) {
       owner.getStateDisk().corruptFiles(16, simulation.getRandom());
     }
