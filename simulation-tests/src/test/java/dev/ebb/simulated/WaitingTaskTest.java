@@ -30,9 +30,8 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** A task that waits for an operator prevents neither the truncation of a log nor a drain. */
 class WaitingTaskTest {
-  /** A standby would skip the replay that stops or delays the task. */
   private static final ClusterConfig CONFIG =
-      new ClusterConfig(1, false, 4, 8, true, 1 << 20, 4, 1, 1).withoutStandbys();
+      new ClusterConfig(1, false, 4, 8, true, 1 << 20, 4, 1, 1);
 
   enum Fault {
     /** The task is not loaded. */
@@ -43,9 +42,8 @@ class WaitingTaskTest {
 
   private final Simulation simulation = new Simulation(Long.getLong("ebb.fuzzSeed", 1));
   private Predicate<Long> impureFilter = _ -> true;
-  private final SimulatedCluster cluster =
-      new SimulatedCluster(simulation, CONFIG, definePipeline());
-  private final NumberClient client = new NumberClient(cluster);
+  private SimulatedCluster cluster;
+  private NumberClient client;
 
   @ParameterizedTest
   @EnumSource
@@ -78,6 +76,7 @@ class WaitingTaskTest {
 
   @Test
   void repeatsALongReplayOnceOnTheTargetOfADrain() {
+    startCluster(/* needsReplay= */ true);
     var task = new TaskId(0, 0);
     simulation.runFor(Duration.ofSeconds(5));
     simulation.getObjectStore().setAvailable(false); // Lengthens the replay.
@@ -118,6 +117,7 @@ class WaitingTaskTest {
 
   @Test
   void releasesTheSourceOfAMigrationThatPrecedesTheStop() {
+    startCluster(/* needsReplay= */ true);
     simulation.runFor(Duration.ofSeconds(5));
     var task = new TaskId(0, 0);
     NodeId source = getOwnerNode(task);
@@ -142,6 +142,7 @@ class WaitingTaskTest {
 
   @Test
   void boundsTheLogOfASourceThatKeepsRunning() {
+    startCluster(/* needsReplay= */ true);
     cluster.scale(3);
     simulation.runFor(Duration.ofSeconds(30));
     cluster.scale(4);
@@ -188,7 +189,16 @@ class WaitingTaskTest {
     return pipeline;
   }
 
+  /** A standby would skip the replay that stops or delays the task. */
+  private void startCluster(boolean needsReplay) {
+    cluster =
+        new SimulatedCluster(
+            simulation, needsReplay ? CONFIG.withoutStandbys() : CONFIG, definePipeline());
+    client = new NumberClient(cluster);
+  }
+
   private Ownership stopTask(Fault fault) {
+    startCluster(/* needsReplay= */ fault == Fault.DIVERGENCE);
     simulation.runFor(Duration.ofSeconds(5));
     List<SimulatedNode> workers = cluster.listNodes(SimulatedNode::isWorker);
     for (SimulatedNode node : workers) {

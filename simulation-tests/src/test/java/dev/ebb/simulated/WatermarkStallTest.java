@@ -51,6 +51,9 @@ class WatermarkStallTest {
   private long lagMs = LAG_MS;
   private Duration nextCallDuration = Duration.ZERO;
 
+  /** False if an outage of the object store is to prevent failovers. */
+  private boolean keepsStandbys = true;
+
   // The producer has one batch in flight, and writes to its partitions in turn.
   private int partitionCount = SHARD_COUNT;
   private long batchNumber;
@@ -61,6 +64,7 @@ class WatermarkStallTest {
   @ParameterizedTest(name = "seed {0}")
   @ValueSource(longs = {1, 2, 3})
   void keepsPartitionActiveWhileItsProducerWaitsForAnother(long seed) {
+    keepsStandbys = false;
     startCluster(seed, /* startsNewChain= */ seed % 2 == 0);
     List<SimulatedNode> others =
         cluster.listNodes(node -> node.isWorker() && !ownsTask(node, new TaskId(0, 0)));
@@ -83,6 +87,7 @@ class WatermarkStallTest {
   @ParameterizedTest(name = "all partitions are idle before: {0}")
   @ValueSource(booleans = {false, true})
   void makesNoRecordLateWhileOnlyAnInputTaskIsDown(boolean areAllIdle) {
+    keepsStandbys = false;
     SimulatedNode victim = startClusterWithInputOnlyWorker();
     if (areAllIdle) {
       partitionCount = 0;
@@ -134,6 +139,7 @@ class WatermarkStallTest {
   @ParameterizedTest(name = "the task fails over: {0}")
   @ValueSource(booleans = {false, true})
   void waitsForIdlePartitionWhoseTaskIsDown(boolean failsOver) {
+    keepsStandbys = failsOver;
     SimulatedNode victim = startClusterWithIdleInputOnlyWorker();
     TaskId task = listTasks(victim).getFirst();
 
@@ -169,6 +175,7 @@ class WatermarkStallTest {
 
   @Test
   void waitsForIdlePartitionDuringOutageOfOverFiveMinutes() {
+    keepsStandbys = false;
     SimulatedNode victim = startClusterWithIdleInputOnlyWorker();
     TaskId task = listTasks(victim).getFirst();
 
@@ -273,6 +280,7 @@ class WatermarkStallTest {
 
   @Test
   void closesWindowsAfterLossOfIdleReports() throws IOException {
+    keepsStandbys = false;
     startCluster(1, /* startsNewChain= */ true);
     simulation.getObjectStore().setAvailable(false);
     partitionCount = 0;
@@ -359,8 +367,9 @@ class WatermarkStallTest {
     counts.sinkTo("results", result -> NumberClient.toMessage(result.key()));
     counts.getSideOutput(LATE).sinkTo("late", NumberClient::toMessage);
     simulation = new Simulation(seed);
-    // An outage of the object store must prevent failovers.
-    cluster = new SimulatedCluster(simulation, config.withoutStandbys(), pipeline);
+    cluster =
+        new SimulatedCluster(
+            simulation, keepsStandbys ? config : config.withoutStandbys(), pipeline);
     simulation.runFor(Duration.ofMillis(LAG_MS));
     consumer = new NumberClient(cluster);
     consumer.stopProducing();
