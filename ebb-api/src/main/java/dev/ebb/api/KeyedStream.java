@@ -146,6 +146,12 @@ public final class KeyedStream<K, T> extends Stream<T> {
   }
 
   @Override
+  public <O> KeyedStream<K, O> mapAsync(
+      String name, AsyncFunction<T, O> function, Duration timeout, int capacity, Codec<O> codec) {
+    return keepKey(super.mapAsync(name, function, timeout, capacity, codec));
+  }
+
+  @Override
   public <V, O> KeyedStream<K, O> lookUp(
       String name, Table<V> table, LookupFunction<T, V, O> function, Codec<O> codec) {
     return keepKey(super.lookUp(name, table, function, codec));

@@ -47,6 +47,10 @@ final class PipelineValidator {
         throw new InvalidPipelineException(
             tracker, "must track event time before any keyBy, union or startNewChain");
       }
+      if (stage.operation() instanceof Stage.AsyncMap) {
+        throw new InvalidPipelineException(
+            tracker, "must track event time before the mapAsync '" + stage.name() + "'");
+      }
       stage = stages.get(input.upstreamIndex());
     }
   }
@@ -86,6 +90,7 @@ final class PipelineValidator {
 
   private static boolean hasOwnEffect(Stage stage) {
     return stage.operation() instanceof Stage.Sink
+        || stage.operation() instanceof Stage.AsyncMap
         || (stage.operation() instanceof Stage.KeyedProcess(Object function)
             && !(function instanceof EventTimeFunction<?, ?, ?>)
             && !(function instanceof Deduplication.ArrivalDeduplicator<?, ?, ?>));

@@ -79,6 +79,11 @@ public record Stage(
       LookupFunction<Object, Object, Object> function, Input updates, @Nullable DerivedViews views)
       implements Operation {}
 
+  /** See {@link Stream#mapAsync}. */
+  public record AsyncMap(
+      AsyncFunction<Object, Object> function, long timeoutMs, int capacity, Codec<Object> codec)
+      implements Operation {}
+
   /** See {@link Stream#sinkTo}. */
   public record Sink(Function<Object, Message> formatter) implements Operation {}
 

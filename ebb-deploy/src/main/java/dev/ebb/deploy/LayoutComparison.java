@@ -154,7 +154,8 @@ public final class LayoutComparison {
         switch (stage.kind()) {
           case STATELESS -> "";
           case KEYED -> ", with its state and timers";
-          case COMBINING, INPUT_TOPIC -> ", so its pending records become dead letters";
+          case COMBINING, ASYNCHRONOUS, INPUT_TOPIC ->
+              ", so its pending records become dead letters";
           case OUTPUT_TOPIC -> ", and stays readable";
         };
     boolean isCompatible = stage.kind() == Kind.STATELESS || stage.kind() == Kind.OUTPUT_TOPIC;
@@ -223,7 +224,7 @@ public final class LayoutComparison {
       compareStateKeys("the key of " + subject, before.earlierKeys(), before.key(), after.key());
     }
     compareHistories(subject, before.values(), after.values());
-    if (stage.kind() == Layout.Kind.COMBINING) {
+    if (stage.kind() == Kind.COMBINING || stage.kind() == Kind.ASYNCHRONOUS) {
       checkRecordClass(subject, before.values(), after.values());
     }
   }

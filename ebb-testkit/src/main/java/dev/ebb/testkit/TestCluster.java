@@ -8,6 +8,7 @@ import dev.ebb.cluster.TaskId;
 import dev.ebb.runtime.eventtime.SourceReport;
 import dev.ebb.runtime.graph.Chain;
 import dev.ebb.runtime.graph.Topology;
+import dev.ebb.runtime.operator.CallResults;
 import dev.ebb.runtime.operator.ChainOutput;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -32,6 +33,7 @@ final class TestCluster {
   private final Map<TaskId, List<Bytes>> pendingHandoffs = new LinkedHashMap<>();
   private final List<LogEntry> log = new ArrayList<>();
   private final TestWatermarkExchange watermarks = new TestWatermarkExchange();
+  private final TestCalls calls = new TestCalls();
   private long timeMs;
 
   /** Counts the test's calls from 1. Step 0 starts the tasks. */
@@ -70,13 +72,9 @@ final class TestCluster {
     stepNumber++;
     while (true) {
       long nextTimeMs =
-          Math.min(
-              findNextTask().getValue().getWakeupTimeMs(),
-              watermarks.findNextAwaitedTimeMs(timeMs));
+          Math.min(getWakeupTimeMs(findNextTask()), watermarks.findNextAwaitedTimeMs(timeMs));
       timeMs = Math.clamp(nextTimeMs, timeMs, endTimeMs);
-      for (var next = findNextTask();
-          next.getValue().getWakeupTimeMs() <= timeMs;
-          next = findNextTask()) {
+      for (var next = findNextTask(); getWakeupTimeMs(next) <= timeMs; next = findNextTask()) {
         runHandoffs(next.getKey(), List.of());
         deliverHandoffs();
       }
@@ -84,6 +82,15 @@ final class TestCluster {
       if (nextTimeMs > endTimeMs) {
         return;
       }
+    }
+  }
+
+  /** See {@link TestDriver#awaitCalls}. */
+  void awaitCalls() {
+    advanceTime(timeMs);
+    while (calls.getNextTimeoutMs() != Long.MAX_VALUE) {
+      long timeoutMs = calls.getNextTimeoutMs();
+      advanceTime(calls.awaitCompletion(timeoutMs - timeMs) ? timeMs : timeoutMs);
     }
   }
 
@@ -121,8 +128,11 @@ final class TestCluster {
   }
 
   private Map.Entry<TaskId, TestTask> findNextTask() {
-    return Collections.min(
-        tasks.entrySet(), Comparator.comparingLong(task -> task.getValue().getWakeupTimeMs()));
+    return Collections.min(tasks.entrySet(), Comparator.comparingLong(this::getWakeupTimeMs));
+  }
+
+  private long getWakeupTimeMs(Map.Entry<TaskId, TestTask> task) {
+    return Math.min(task.getValue().getWakeupTimeMs(), calls.getWakeupTimeMs(task.getKey()));
   }
 
   /** No handoff may be pending. */
@@ -152,11 +162,15 @@ final class TestCluster {
       TaskId task, @Nullable SourceReport report, List<Message> messages, List<Bytes> handoffs) {
     var block =
         new TestTask.Block(
-            timeMs, watermarks.takeWatermarks(task, timeMs), report, messages, handoffs);
+            timeMs, watermarks.takeWatermarks(task, timeMs), List.of(), report, messages, handoffs);
     TestTask target = Objects.requireNonNull(tasks.get(task));
     log.add(new LogEntry(stepNumber, task, block, target.runBlock(block)));
-    var emptyBlock = new TestTask.Block(timeMs, List.of(), null, List.of(), List.of());
-    while (target.hasUnfinishedWork()) {
+    while (true) {
+      List<CallResults> results = calls.takeResults(task, target.findCallQueues(), timeMs);
+      if (results.isEmpty() && !target.hasUnfinishedWork()) {
+        break;
+      }
+      var emptyBlock = new TestTask.Block(timeMs, List.of(), results, null, List.of(), List.of());
       log.add(new LogEntry(stepNumber, task, emptyBlock, target.runBlock(emptyBlock)));
     }
     watermarks.publishReport(task, target.createWatermarkReport());

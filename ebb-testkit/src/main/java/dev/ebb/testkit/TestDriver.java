@@ -154,6 +154,14 @@ public final class TestDriver implements AutoCloseable {
     runChecked(() -> cluster.advanceTime(getTimeMs() + duration.toMillis()));
   }
 
+  /**
+   * Waits until the calls of {@code mapAsync} have ended, and processes their results. If none ends
+   * within the next timeout in real time, the clock moves to that timeout.
+   */
+  public void awaitCalls() {
+    runChecked(cluster::awaitCalls);
+  }
+
   public long getTimeMs() {
     return cluster.getTimeMs();
   }

@@ -8,10 +8,13 @@ import dev.ebb.runtime.eventtime.BatchSender;
 import dev.ebb.runtime.eventtime.SourceReport;
 import dev.ebb.runtime.graph.Topology;
 import dev.ebb.runtime.keyed.TaskState;
+import dev.ebb.runtime.operator.CallQueue;
+import dev.ebb.runtime.operator.CallResults;
 import dev.ebb.runtime.operator.ChainExecutor;
 import dev.ebb.runtime.operator.ChainOutput;
 import dev.ebb.runtime.operator.CounterTable;
 import dev.ebb.runtime.operator.EventTimeTables;
+import dev.ebb.runtime.operator.HeldRecords;
 import dev.ebb.runtime.watermark.LinkWatermark;
 import dev.ebb.runtime.watermark.WatermarkReport;
 import dev.ebb.state.StateUnavailableException;
@@ -27,6 +30,7 @@ final class TestTask {
   record Block(
       long timeMs,
       List<LinkWatermark> watermarks,
+      List<CallResults> callResults,
       @Nullable SourceReport sourceReport,
       List<Message> messages,
       List<Bytes> handoffs) {}
@@ -55,6 +59,10 @@ final class TestTask {
     return executor.getWakeupTimeMs();
   }
 
+  @Nullable List<? extends CallQueue> findCallQueues() {
+    return executor.findCallQueues();
+  }
+
   boolean hasUnfinishedWork() {
     return executor.hasUnfinishedWork();
   }
@@ -64,13 +72,22 @@ final class TestTask {
     return Objects.requireNonNull(executor.createWatermarkReport());
   }
 
-  /** Leaves out the watermarks and counters, which belong to no key and never go away. */
+  /**
+   * Leaves out the watermarks, counters and bounds of queues, which belong to no key and never go
+   * away.
+   */
   int getStateEntryCount() {
 
     List<String> tableNames = state.getTableNames();
     var entryTables = new ArrayList<String>();
     store.forEachCommitted(
-        (key, _) -> entryTables.add(tableNames.get((int) new Decoder(key).readVarLong())));
+        (key, _) -> {
+          var decoder = new Decoder(key);
+          String tableName = tableNames.get((int) decoder.readVarLong());
+          if (decoder.getRemaining() > 0 || !HeldRecords.containsTable(tableName)) {
+            entryTables.add(tableName);
+          }
+        });
     entryTables.removeIf(EventTimeTables::containsTable);
     entryTables.removeIf(CounterTable.TABLE_NAME::equals);
     return entryTables.size();
@@ -80,6 +97,7 @@ final class TestTask {
   int[] runBlock(Block block) {
     executor.beginBlock(nextBlockNumber++, block.timeMs);
     executor.offerWatermarks(block.watermarks);
+    block.callResults.forEach(executor::offerCallResults);
     if (block.sourceReport == null && block.messages.isEmpty() && block.handoffs.isEmpty()) {
       executor.releaseQueuedOutputs();
     }

@@ -14,6 +14,7 @@ import dev.ebb.runtime.eventtime.IngressStall;
 import dev.ebb.runtime.graph.Chain;
 import dev.ebb.runtime.graph.Topology;
 import dev.ebb.runtime.keyed.TaskState;
+import dev.ebb.runtime.operator.CallResults;
 import dev.ebb.runtime.operator.ChainExecutor;
 import dev.ebb.runtime.operator.ChainOutput;
 import dev.ebb.runtime.operator.CombineBuffer;
@@ -62,6 +63,7 @@ final class ManualCluster {
   private final Map<TaskId, Task> tasks = new LinkedHashMap<>();
   private final Map<String, List<String>> textsByTopic = new HashMap<>();
   private final TestWatermarkExchange watermarks = new TestWatermarkExchange();
+  private final TestCalls calls = new TestCalls();
   private Topology topology;
 
   ManualCluster(int shardCount, Consumer<Pipeline> definition) {
@@ -112,6 +114,8 @@ final class ManualCluster {
       for (Task task : tasks.values()) {
         if (!pausedTasks.contains(task.id)
             && (!task.inbox.isEmpty()
+                || !task.nextResults.isEmpty()
+                || calls.getWakeupTimeMs(task.id) <= timeMs
                 || task.executor.getWakeupTimeMs() <= timeMs
                 || watermarks.needsBlock(task.id, timeMs))) {
           task.runNextBlock();
@@ -197,6 +201,8 @@ final class ManualCluster {
     ChainExecutor executor;
     WatermarkReport report = WatermarkReport.EMPTY;
     List<LinkWatermark> blockWatermarks = List.of();
+    List<CallResults> blockResults = List.of();
+    final List<CallResults> nextResults = new ArrayList<>();
     long nextBlockNumber;
     long blockBytes;
     int blockRecordCount;
@@ -236,6 +242,8 @@ final class ManualCluster {
         restart();
       }
       blockWatermarks = hasUnfinishedWork ? List.of() : watermarks.takeWatermarks(id, timeMs);
+      blockResults = List.copyOf(nextResults);
+      nextResults.clear();
       blockBytes = 0;
       blockRecordCount = 0;
       List<CombineBuffer> replayedBuffers =
@@ -291,6 +299,7 @@ final class ManualCluster {
       maxEventTimeCalls.ifPresent(executor::limitEventTimeCalls);
       executor.beginBlock(nextBlockNumber, timeMs);
       executor.offerWatermarks(blockWatermarks);
+      blockResults.forEach(executor::offerCallResults);
       if (texts.isEmpty() && handoffs.isEmpty()) {
         executor.releaseQueuedOutputs();
       }
@@ -298,6 +307,9 @@ final class ManualCluster {
       offerInBatches(texts, text -> executor.offerMessage(Format.TEXT.toMessage(text)));
       offerInBatches(handoffs, handoff -> executor.offerHandoff(handoff.record, handoff.version));
       executor.finishBlock();
+      if (nextResults.isEmpty()) { // A block without logged effects runs twice.
+        nextResults.addAll(calls.takeResults(id, executor.findCallQueues(), timeMs));
+      }
       report = Objects.requireNonNullElse(executor.createWatermarkReport(), report);
     }
 

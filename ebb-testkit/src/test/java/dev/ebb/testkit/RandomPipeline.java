@@ -24,6 +24,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 
 /**
@@ -63,8 +64,8 @@ final class RandomPipeline {
     boolean hasJoin = false;
     for (int index = 0; index < STAGE_COUNT; index++) {
       // A second join, or padding after the first, can make gigabytes of state.
-      int kind = random.nextInt(hasJoin ? 11 : 14);
-      hasJoin |= kind == 11 || kind == 12;
+      int kind = random.nextInt(hasJoin ? 13 : 16);
+      hasJoin |= kind == 13 || kind == 14;
       String name = "stage-" + index;
       items =
           switch (kind) {
@@ -74,8 +75,9 @@ final class RandomPipeline {
             case 8 -> addUpdatingWindow(name, items, random);
             case 9 -> addDeduplication(name, items, random);
             case 10 -> addTemporalJoin(name, items);
-            case 11 -> addJoin(name, items);
-            case 12 -> addIntervalJoin(name, items, random);
+            case 11, 12 -> addAsyncStage(name, items, random);
+            case 13 -> addJoin(name, items);
+            case 14 -> addIntervalJoin(name, items, random);
             default -> addPadding(name, items);
           };
     }
@@ -182,6 +184,17 @@ final class RandomPipeline {
         random.nextBoolean()
             ? join.innerJoin(name, (left, right) -> left.mix(right.hash), ITEM)
             : join.leftJoin(name, (left, right) -> left.mix(right == null ? 0 : right.hash), ITEM));
+  }
+
+  private static KeyedStream<Long, Item> addAsyncStage(
+      String name, KeyedStream<Long, Item> items, RandomGenerator random) {
+    return items.mapAsync(
+        name,
+        (item, idempotencyKey) ->
+            CompletableFuture.completedFuture(item.mix(idempotencyKey.hashCode())),
+        Duration.ofSeconds(1),
+        random.nextInt(1, 20),
+        ITEM);
   }
 
   private static <T> KeyedStream<Long, T> sinkLateItems(String name, KeyedStream<Long, T> results) {

@@ -247,6 +247,7 @@ public final class Worker implements AutoCloseable {
             versions,
             environment.batchDecoder(),
             new ExternalValueCache(loop, environment.objectStore(), !environment.isWarmUp()),
+            !environment.isWarmUp(),
             groupCommit,
             scheduler,
             new BufferLimits(),

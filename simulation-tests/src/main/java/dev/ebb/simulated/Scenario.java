@@ -15,6 +15,7 @@ import dev.ebb.simulated.workload.BackpressureWorkload;
 import dev.ebb.simulated.workload.DiamondWorkload;
 import dev.ebb.simulated.workload.Event;
 import dev.ebb.simulated.workload.HashChainWorkload;
+import dev.ebb.simulated.workload.OperatorWorkload;
 import dev.ebb.simulated.workload.ReducingWorkload;
 import dev.ebb.simulated.workload.TableWorkload;
 import dev.ebb.simulated.workload.TimerWorkload;
@@ -45,6 +46,9 @@ final class Scenario {
     LOG.info("Running {} on {}", workload.getClass().getSimpleName(), config);
     this.simulation = simulation;
     cluster = new SimulatedCluster(simulation, config, workload.createPipeline());
+    if (workload instanceof OperatorWorkload operators) {
+      operators.setServiceLoop(cluster.getLoop());
+    }
     client = new SimulatedClient(cluster, workload);
     faults = new Faults(cluster);
     chooser = new Chooser(cluster);
@@ -110,7 +114,8 @@ final class Scenario {
       case 5 -> new TableWorkload(config.isChainingEnabled());
       case 6, 7 -> new TimerWorkload();
       case 8 -> new WindowWorkload();
-      case 9, 10, 11 -> new WriteHeavyWorkload();
+      case 9, 10 -> new WriteHeavyWorkload();
+      case 11 -> new OperatorWorkload();
       case 12, 13, 14 -> new ReducingWorkload();
       default -> new BackpressureWorkload();
     };

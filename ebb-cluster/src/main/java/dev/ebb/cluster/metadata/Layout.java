@@ -53,7 +53,8 @@ public record Layout(
     OUTPUT_TOPIC,
     STATELESS,
     COMBINING,
-    KEYED;
+    KEYED,
+    ASYNCHRONOUS;
 
     public boolean isTopic() {
       return this == INPUT_TOPIC || this == OUTPUT_TOPIC;

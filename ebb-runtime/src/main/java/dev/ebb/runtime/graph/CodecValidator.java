@@ -37,6 +37,8 @@ public final class CodecValidator {
       switch (stage.operation()) {
         case Stage.KeyedProcess(var function) ->
             StateFinder.findDescriptors(function).forEach(state -> validateState(state, subject));
+        case Stage.AsyncMap async ->
+            requireSupport("the result of " + subject, async.codec()::getSchema);
         case Stage.Lookup lookup ->
             requireSupport("the table of " + subject, lookup.updates().codec()::getSchema);
         default -> {}

@@ -322,6 +322,8 @@ public final class LayoutBuilder {
                       .streamUnattributed(stage)
                       .map(descriptor -> describeDescriptor(descriptor).markUnattributed()))
               .toList();
+      case Stage.AsyncMap _ ->
+          List.of(describeState("buffer", "calls", null, stage.inputs().getFirst().codec(), null));
       case Stage.Combine _ ->
           List.of(describeState("buffer", "groups", null, stage.inputs().getFirst().codec(), null));
       default -> List.of();

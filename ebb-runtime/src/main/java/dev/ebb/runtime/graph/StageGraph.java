@@ -140,6 +140,7 @@ public final class StageGraph {
       case Stage.Sink _ -> Layout.Kind.OUTPUT_TOPIC;
       case Stage.FlatMap _, Stage.Lookup _, Stage.EventTime _ -> Layout.Kind.STATELESS;
       case Stage.Combine _ -> Layout.Kind.COMBINING;
+      case Stage.AsyncMap _ -> Layout.Kind.ASYNCHRONOUS;
       case Stage.KeyedProcess _ -> Layout.Kind.KEYED;
     };
   }

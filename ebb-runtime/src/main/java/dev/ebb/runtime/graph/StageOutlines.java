@@ -19,7 +19,10 @@ final class StageOutlines {
               .filter(edge -> edge.target().index() == stage.index() && !edge.isBroadcast())
               .map(edge -> describeInput(graph, edge, layout))
               .toList();
-      boolean isBuffering = stage.operation() instanceof Stage.Combine || stage.usesEventTime();
+      boolean isBuffering =
+          stage.operation() instanceof Stage.Combine
+              || stage.operation() instanceof Stage.AsyncMap
+              || stage.usesEventTime();
       outlines.put(
           StageGraph.findStage(stage, layout).orElseThrow(),
           new StageOutline(inputs, isBuffering, states.listCreatedStates(stage)));

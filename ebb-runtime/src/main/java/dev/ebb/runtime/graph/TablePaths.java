@@ -34,7 +34,8 @@ public final class TablePaths {
     for (Stage stage : graph.getStages().reversed()) {
       BitSet fedTables = fedTablesByStage.get(stage.index());
       fedTables.set(stage.index(), stage.findTable() != null);
-      if (!(stage.operation() instanceof Stage.Combine)) {
+      if (!(stage.operation() instanceof Stage.Combine
+          || stage.operation() instanceof Stage.AsyncMap)) {
         stage.inputs().forEach(input -> fedTablesByStage.get(input.upstreamIndex()).or(fedTables));
       }
     }

@@ -15,7 +15,9 @@ final class AbandonedRecords {
       if (Arrays.stream(operators)
           .noneMatch(
               operator ->
-                  (operator instanceof EventTimeKeyedOperator || operator instanceof LookupOperator)
+                  (operator instanceof EventTimeKeyedOperator
+                          || operator instanceof AsyncOperator
+                          || operator instanceof LookupOperator)
                       && operator.stage.name().equals(stageName))) {
         queues.add(new HeldRecords(chain, stageName));
       }

@@ -33,6 +33,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -83,6 +84,9 @@ final class ChainContext {
 
   /** Gives a record of {@link HeldRecords} to its stage. */
   Consumer<Message> heldRecordReceiver = _ -> {};
+
+  /** See {@link DeadLetterReplayer#decodeRecord}. */
+  BiFunction<Message, RedriveHeader, Object> heldRecordDecoder = (message, _) -> message;
 
   CallGuard guard = new CallGuard(Runnable::run);
   final Map<String, TableReplica> tablesByName = new HashMap<>();
@@ -277,7 +281,7 @@ final class ChainContext {
     return hashKey(getKeys().getCurrent());
   }
 
-  private int hashKey(Object key) {
+  int hashKey(Object key) {
     return UserCode.tryCall(() -> shardSelector.computeHash(Objects.requireNonNull(keyType), key))
         .orElse(0);
   }

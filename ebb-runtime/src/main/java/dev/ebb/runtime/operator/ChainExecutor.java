@@ -54,6 +54,7 @@ public final class ChainExecutor {
   private final List<Partitioner> routers = new ArrayList<>();
   private final DeadLetterReplayer replayer;
   private final AbandonedRecords abandonedRecords;
+  private final List<AsyncOperator> asyncOperators;
   private final boolean isSource;
   private final @Nullable ParsePrefix prefix;
   private final Decoder decoder = new Decoder(Bytes.EMPTY);
@@ -123,6 +124,12 @@ public final class ChainExecutor {
     prefix = isSource ? findPrefix(topology, operators) : null;
     replayer = new DeadLetterReplayer(chain, operatorsByStage, routers);
     chain.heldRecordReceiver = replayer::replayRecord;
+    chain.heldRecordDecoder = replayer::decodeRecord;
+    asyncOperators =
+        Arrays.stream(operators)
+            .filter(AsyncOperator.class::isInstance)
+            .map(AsyncOperator.class::cast)
+            .toList();
     abandonedRecords = new AbandonedRecords(chain, operators);
     combineStages = new CombineStages(chain, operators, combineBuffers);
     counters = new CounterTable(chain.state);
@@ -261,6 +268,16 @@ public final class ChainExecutor {
   /** Gives the block that has just begun watermarks. Earlier blocks must have had their records. */
   public void offerWatermarks(List<LinkWatermark> links) {
     watermarks.offerWatermarks(links);
+  }
+
+  /** Gives the block that has just begun the results of outside calls. */
+  public void offerCallResults(CallResults results) {
+    asyncOperators.forEach(operator -> operator.offerResults(results));
+  }
+
+  /** Returns the queues of the asynchronous stages, or null until a block has loaded them. */
+  public @Nullable List<? extends CallQueue> findCallQueues() {
+    return isLoaded ? asyncOperators : null;
   }
 
   /** Has a replayed block of an earlier release send all watermarks, changed or not. */
@@ -646,6 +663,7 @@ public final class ChainExecutor {
       case Stage.EventTime eventTime -> new EventTimeOperator(chain, stage, eventTime);
       case Stage.Combine combine -> new CombineOperator(chain, stage, combine);
       case Stage.Lookup lookup -> new LookupOperator(chain, stage, lookup);
+      case Stage.AsyncMap async -> new AsyncOperator(chain, stage, async);
       case Stage.Sink sink -> new SinkOperator(chain, stage, sink);
     };
   }

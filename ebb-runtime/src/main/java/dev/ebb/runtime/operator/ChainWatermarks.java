@@ -47,7 +47,7 @@ final class ChainWatermarks {
           partitionSources.add(source);
         }
       }
-      if (operator.stage.usesEventTime()) {
+      if (operator.stage.usesEventTime() || operator instanceof AsyncOperator) {
         timerOperators.add(operator);
       }
     }

@@ -88,6 +88,12 @@ final class DeadLetterReplayer {
     }
   }
 
+  /** Returns the record of {@code deadLetter}. It changes nothing, so any thread may call it. */
+  Object decodeRecord(Message deadLetter, RedriveHeader header) {
+    return decodeRecord(
+        deadLetter, header, new RedriveInputs(chain).listCandidates(header).getFirst());
+  }
+
   private boolean tryResolve(RedriveHeader.Id id, DeadLetterState newState) {
     var states = new DeadLetterStates(chain.state);
     boolean isPending = states.getState(id) == DeadLetterState.PENDING;
@@ -216,7 +222,7 @@ final class DeadLetterReplayer {
     return edge.input().keySelector() != null && !chain.follows(ReplayRules.NO_REROUTING);
   }
 
-  private static long getPosition(RedriveHeader.Id id) {
+  static long getPosition(RedriveHeader.Id id) {
     return RecordPositions.derivePosition(
         RecordPositions.Origin.DEAD_LETTER.createPosition(id.shard(), id.blockNumber()),
         id.index());

@@ -155,6 +155,26 @@ final class DeadLetters {
         () -> header.withId(createId()));
   }
 
+  /** Writes a record of {@link #createReplayableMessage} whose outside call has failed. */
+  void addFailedCall(
+      Stage stage, Message request, RedriveHeader header, Throwable cause, CRC32C checksum) {
+    checksum.update(stage.index());
+    String keyText =
+        stage.keyType() == null
+            ? null
+            : UserCode.tryCall(
+                    () ->
+                        chain.formatKey(
+                            header.decodeKey(Objects.requireNonNull(stage.keyType()).codec())))
+                .orElse(null);
+    addFailedReplay(
+        keyText == null || header.schema() == null
+            ? request
+            : new Message(Bytes.encodeUtf8(keyText), request.value()),
+        header,
+        cause);
+  }
+
   IllegalStateException createOrphanError() {
     return new IllegalStateException(
         "version " + chain.topology.getVersion() + " has no stage that reads this record");

@@ -12,6 +12,7 @@ import dev.ebb.runtime.operator.HeldRecords.Entry;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Divides the {@link HeldRecords} of a chain among another number of shards. It merges the queues
@@ -22,7 +23,7 @@ public final class HeldRecordResharder {
   private record Cursor(TaskState state, Bounds remaining, Entry first) {}
 
   private final List<String> newTableNames;
-  private final KeyType<Object> keyType;
+  private final @Nullable KeyType<Object> keyType;
   private final int shardCount;
   private final EntryResharder.Output output;
   private final ShardSelector shardSelector = new ShardSelector();
@@ -31,7 +32,7 @@ public final class HeldRecordResharder {
 
   public HeldRecordResharder(
       List<String> newTableNames,
-      KeyType<Object> keyType,
+      @Nullable KeyType<Object> keyType,
       int shardCount,
       EntryResharder.Output output) {
     this.newTableNames = newTableNames;
@@ -73,15 +74,24 @@ public final class HeldRecordResharder {
   }
 
   private void addCursor(TaskState state, String tableName, Bounds remaining) {
-    if (remaining.firstIndex() < remaining.endIndex()) {
-      cursors.add(
-          new Cursor(
-              state, remaining, HeldRecords.readEntry(state, tableName, remaining.firstIndex())));
+    for (Bounds rest = remaining; rest.firstIndex() < rest.endIndex(); rest = rest.skipFirst()) {
+      Entry first = HeldRecords.findEntry(state, tableName, rest.firstIndex());
+      if (first != null) {
+        cursors.add(new Cursor(state, rest, first));
+        return;
+      }
     }
   }
 
-  /** A record with an unreadable key becomes a dead letter in any shard. */
+  /**
+   * A record with an unreadable key becomes a dead letter in any shard. Those without keys stay
+   * together.
+   */
   private int selectShard(Entry entry) {
+    KeyType<Object> keyType = this.keyType;
+    if (keyType == null) {
+      return 0;
+    }
     RedriveHeader header =
         RedriveHeader.find(Message.CODEC.fromByteArray(entry.message())).orElseThrow();
 

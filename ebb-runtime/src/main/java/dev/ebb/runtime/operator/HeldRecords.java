@@ -3,29 +3,57 @@ package dev.ebb.runtime.operator;
 import dev.ebb.api.Message;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
+import dev.ebb.api.codec.Decoder;
+import dev.ebb.api.codec.Encoder;
 import dev.ebb.runtime.keyed.TaskState;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The records that have reached a stage while its due event-time timers were left to later blocks.
- * They wait in the store, in the form of replayable dead letters, which any later version can read.
- * All methods that write commit, and an inactive queue has no entry.
+ * The records that a stage cannot finish yet: they await postponed timers, a table or outside
+ * calls. They wait in the store, in the form of replayable dead letters, which any later version
+ * can read. All methods that write commit, and an inactive queue has no entry.
  */
 public final class HeldRecords {
   private static final String TABLE_PREFIX = "held-records/";
 
   /** {@code watermarkMs} is the stage's watermark at the record's arrival. */
-  record Entry(long watermarkMs, byte[] message) {}
+  record Entry(long watermarkMs, byte[] message, Arrival arrival) {}
 
+  /** What only an {@link AsyncOperator} stores. */
+  record Arrival(long confirmedTimeMs, long blockNumber, int keyHash) {
+    static final Arrival NONE = new Arrival(0, 0, 0);
+  }
+
+  /** The first index has an entry. A later one lacks it once its call has ended. */
   record Bounds(long firstIndex, long endIndex) {
     Bounds skipFirst() {
       return new Bounds(firstIndex + 1, endIndex);
     }
   }
 
-  static final Codec<Entry> ENTRY_CODEC = Codecs.ofRecord(Entry.class);
+  private static final Codec<Arrival> ARRIVAL_CODEC = Codecs.ofRecord(Arrival.class);
+  static final Codec<Entry> ENTRY_CODEC =
+      new Codec<>() {
+        @Override
+        public void encode(Entry entry, Encoder encoder) {
+          Codecs.LONG.encode(entry.watermarkMs, encoder);
+          Codecs.BYTE_ARRAY.encode(entry.message, encoder);
+          if (!entry.arrival.equals(Arrival.NONE)) {
+            ARRIVAL_CODEC.encode(entry.arrival, encoder);
+          }
+        }
+
+        @Override
+        public Entry decode(Decoder decoder) {
+          return new Entry(
+              Codecs.LONG.decode(decoder),
+              Codecs.BYTE_ARRAY.decode(decoder),
+              decoder.getRemaining() == 0 ? Arrival.NONE : ARRIVAL_CODEC.decode(decoder));
+        }
+      };
   static final Codec<Bounds> BOUNDS_CODEC = Codecs.ofRecord(Bounds.class);
 
   private final ChainContext chain;
@@ -63,8 +91,8 @@ public final class HeldRecords {
         : null;
   }
 
-  static Entry readEntry(TaskState state, String tableName, long index) {
-    return selectEntry(state, tableName, index).getExisting(ENTRY_CODEC);
+  static @Nullable Entry findEntry(TaskState state, String tableName, long index) {
+    return selectEntry(state, tableName, index).get(ENTRY_CODEC);
   }
 
   /** Reads what an earlier executor has left. */
@@ -92,16 +120,49 @@ public final class HeldRecords {
     }
   }
 
+  Bounds getBounds() {
+    return bounds == null ? new Bounds(0, 0) : bounds;
+  }
+
   void addRecord(Message replayable, long watermarkMs) {
+    addRecord(replayable, watermarkMs, Arrival.NONE);
+  }
+
+  void addRecord(Message replayable, long watermarkMs, Arrival arrival) {
     Bounds old = Objects.requireNonNull(bounds);
-    selectEntry(state, tableName, old.endIndex)
-        .put(ENTRY_CODEC, new Entry(watermarkMs, Message.CODEC.toByteArray(replayable)));
+    var entry = new Entry(watermarkMs, Message.CODEC.toByteArray(replayable), arrival);
+    selectEntry(state, tableName, old.endIndex).put(ENTRY_CODEC, entry);
     commitBounds(new Bounds(old.firstIndex, old.endIndex + 1));
+    if (old.firstIndex == old.endIndex) {
+      first = entry;
+    }
+  }
+
+  @Nullable Entry findEntry(long index) {
+    return index < getBounds().firstIndex || index >= getBounds().endIndex
+        ? null
+        : findEntry(state, tableName, index);
+  }
+
+  /** Removes entries that exist. It changes nothing if a read misses. */
+  void removeEntries(Set<Long> indexes) {
+    if (indexes.isEmpty()) {
+      return;
+    }
+    Bounds remaining = getBounds();
+    Entry newFirst = null;
+    while (newFirst == null && remaining.firstIndex < remaining.endIndex) {
+      newFirst = indexes.contains(remaining.firstIndex) ? null : findEntry(remaining.firstIndex);
+      remaining = newFirst == null ? remaining.skipFirst() : remaining;
+    }
+    indexes.forEach(index -> selectEntry(state, tableName, index).remove());
+    commitBounds(remaining);
+    first = newFirst;
   }
 
   @Nullable Entry findFirstEntry() {
-    if (first == null && bounds != null && bounds.firstIndex < bounds.endIndex) {
-      first = readEntry(state, tableName, bounds.firstIndex);
+    if (first == null) {
+      first = findEntry(getBounds().firstIndex);
     }
     return first;
   }
@@ -116,10 +177,7 @@ public final class HeldRecords {
       return false;
     }
     chain.clearKeys();
-    Bounds old = Objects.requireNonNull(bounds);
-    selectEntry(state, tableName, old.firstIndex).remove();
-    commitBounds(old.skipFirst());
-    first = null;
+    removeEntries(Set.of(getBounds().firstIndex));
     chain.heldRecordReceiver.accept(Message.CODEC.fromByteArray(entry.message));
     return true;
   }

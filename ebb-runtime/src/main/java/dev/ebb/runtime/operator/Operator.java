@@ -9,6 +9,7 @@ import dev.ebb.api.codec.Bytes;
 import dev.ebb.cluster.control.Counters;
 import dev.ebb.runtime.graph.Edge;
 import dev.ebb.runtime.keyed.BatchKeys;
+import dev.ebb.runtime.watermark.Watermark;
 import dev.ebb.state.StateUnavailableException;
 import java.util.Objects;
 import java.util.SplittableRandom;
@@ -112,6 +113,16 @@ abstract class Operator implements Context<Object>, CallSite {
   /** Returns when the first timer was due that waits for a later block, or the largest long. */
   long getPostponedTimeMs() {
     return Long.MAX_VALUE;
+  }
+
+  /** Returns whether records or timers wait for a later block, so that the watermark must too. */
+  boolean hasPendingOutputs() {
+    return getPostponedTimeMs() != Long.MAX_VALUE;
+  }
+
+  /** Returns how much of the {@code reached} watermark the stage may pass on. */
+  Watermark limitWatermark(Watermark reached) {
+    return reached;
   }
 
   /** Returns the batch to which upstream stages add this one's inputs. */

@@ -37,7 +37,7 @@ sealed class StageWatermark permits ReplayedStageWatermark {
   /**
    * Creates the watermark of {@code operator}.
    *
-   * @param earlierTimerOperators the chain's earlier operators that have event-time timers
+   * @param earlierTimerOperators the chain's earlier operators that may hold outputs back
    */
   StageWatermark(
       ChainContext chain,
@@ -82,12 +82,17 @@ sealed class StageWatermark permits ReplayedStageWatermark {
     current = source.updateWatermark().limitConfirmedTime(chain.timeMs);
   }
 
+  /** Returns the watermark for the stage's readers, if the stage holds nothing back. */
+  final Watermark createReport() {
+    return source.createReport(current);
+  }
+
   /** Passes the watermark on. The stage must have fired its timers, and routed their outputs. */
   void publishTime(Map<Integer, Operator> operatorsByStage) {
     boolean hasPostponedOutputs = operator.getPostponedTimeMs() != Long.MAX_VALUE;
     published =
         WatermarkRange.of(
-            limitToOutputs(source.createReport(current))
+            limitToOutputs(operator.limitWatermark(createReport()))
                 .limitConfirmedTime(hasPostponedOutputs ? 0 : chain.timeMs),
             source.getSkippedSinceMs(),
             source.getResumedMs(),

@@ -56,6 +56,11 @@ public final class UserCode {
     return copyFailure(failure, MAX_CAUSE_DEPTH);
   }
 
+  /** Returns an exception without a stack trace, whose whole text is {@code text}. */
+  static Throwable createFailure(String text, @Nullable Throwable cause) {
+    return new FailureCopy(text, cause);
+  }
+
   private static Throwable copyFailure(Throwable failure, int maxCauseDepth) {
     Throwable cause =
         tryCall(failure::getCause)

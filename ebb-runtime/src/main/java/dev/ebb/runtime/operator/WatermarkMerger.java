@@ -247,7 +247,7 @@ final class WatermarkMerger implements WatermarkSource {
   /** The old shards that were behind have timers left, whose outputs must not become late here. */
   private boolean canInheritTime() {
     for (Operator operator : earlierTimerOperators) {
-      if (operator.getPostponedTimeMs() != Long.MAX_VALUE) {
+      if (operator.hasPendingOutputs()) {
         return false;
       }
     }

@@ -1,9 +1,13 @@
 package dev.ebb.worker.format;
 
 import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.codec.Codec;
+import dev.ebb.api.codec.Decoder;
 import dev.ebb.cluster.TaskId;
+import dev.ebb.cluster.io.VersionedCodec;
 import dev.ebb.runtime.eventtime.IngressStall;
 import dev.ebb.runtime.eventtime.compat.Stall;
+import dev.ebb.runtime.operator.CallResults;
 import dev.ebb.runtime.watermark.LinkWatermark;
 import dev.ebb.worker.input.BlockCompactor;
 import dev.ebb.worker.topic.ProducerBatch;
@@ -98,4 +102,20 @@ public sealed interface Input {
 
   /** Lets a block send queued outputs although it has inputs, since no empty one follows soon. */
   record OutputRelease() implements Derived {}
+
+  /** Precedes the admitted inputs, with the results of outside calls. */
+  record CallsEnded(Bytes payload) implements Derived {
+    private record Content(List<CallResults> stages) {}
+
+    private static final Codec<Content> CODEC =
+        new VersionedCodec<>("results of calls", 1, Content.class);
+
+    public static CallsEnded of(List<CallResults> stages) {
+      return new CallsEnded(Bytes.wrap(CODEC.toByteArray(new Content(stages))));
+    }
+
+    public List<CallResults> decodeResults() {
+      return CODEC.decode(new Decoder(payload)).stages;
+    }
+  }
 }

@@ -71,6 +71,8 @@ public final class BlockReader {
         executor.offerWatermarks(links);
       } else if (input instanceof Input.OutputShare(int maxBytes)) {
         executor.limitOutputs(maxBytes);
+      } else if (input instanceof Input.CallsEnded ended) {
+        ended.decodeResults().forEach(executor::offerCallResults);
       } else if (input instanceof Input.OutputRelease) {
         executor.releaseQueuedOutputs();
       } else if (!(input instanceof Input.Derived)) {
@@ -195,6 +197,9 @@ public final class BlockReader {
 
   /** Returns the number of records that it has offered at once. */
   private int openInput(Input input, ChainExecutor executor) {
+    if (input instanceof Input.CallsEnded) {
+      return 0; // The start of the block has offered them.
+    }
     Bytes payload = input.payload();
     if (input instanceof Input.Slice slice) {
       sliceVersion = slice.version();

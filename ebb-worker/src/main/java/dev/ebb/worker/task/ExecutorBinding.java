@@ -6,6 +6,7 @@ import dev.ebb.deploy.PipelineVersions;
 import dev.ebb.runtime.graph.Topology;
 import dev.ebb.runtime.keyed.TaskState;
 import dev.ebb.runtime.operator.CallGuard;
+import dev.ebb.runtime.operator.CallQueue;
 import dev.ebb.runtime.operator.ChainExecutor;
 import dev.ebb.runtime.operator.ChainOutput;
 import dev.ebb.runtime.operator.CombineBuffer;
@@ -111,6 +112,11 @@ final class ExecutorBinding {
   /** Returns null if there is no executor. */
   @Nullable String describeKey(Object key) {
     return executor == null ? null : executor.describeKey(key);
+  }
+
+  /** Returns null until an executor has loaded its state. */
+  @Nullable List<? extends CallQueue> findCallQueues() {
+    return executor == null ? null : executor.findCallQueues();
   }
 
   List<CombineBuffer> takeSnapshot() {

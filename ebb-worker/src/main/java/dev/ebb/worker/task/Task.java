@@ -55,6 +55,7 @@ public final class Task {
   private final Ingress ingress;
   private final CallGuard callGuard;
   private final TaskExternalValues externalValues;
+  private final TaskCalls calls;
   private final Replay replay;
   private final ExecutorBinding binding;
   private final TaskExecution execution;
@@ -103,6 +104,7 @@ public final class Task {
 
     replay =
         new Replay(id, lifecycle, inbox, positions, outputs, callGuard, this::scheduleExecution);
+    calls = new TaskCalls(this, services, binding);
     execution = new TaskExecution(this, services, state, inbox, outbox, binding);
     watermarks = new TaskWatermarks(new WatermarkPublisher(outbox, services.loop()::getNanoTime));
     inbox.setFirstInputs(this::takeFirstInputs);
@@ -249,6 +251,7 @@ public final class Task {
   /** Prepares for a group commit: retries waiting batches, and logs the time if a timer is due. */
   public void tick(long nowMs) {
     ingress.advance();
+    calls.advance();
     if (watermarks.getRequiredVersion() > getVersion() && isRunning()) {
       upgradeVersion();
     }
@@ -393,6 +396,7 @@ public final class Task {
     lifecycle.setPhase(Phase.CLOSED);
     ingress.redirectAll();
     execution.close();
+    calls.close();
     outputs.close();
     getStore().close();
   }
@@ -435,11 +439,13 @@ public final class Task {
   }
 
   /**
-   * Unfinished work precedes new inputs, unless it waits for tasks of the same chain: these may be
-   * waiting for this one in turn.
+   * Unfinished work and queued calls precede new inputs, unless the task waits for tasks of the
+   * same chain: these may be waiting for this one in turn.
    */
   boolean hasCapacity() {
-    return canOpenBlock() && !isAwaitingUploads() && (!isFinishingWork() || outbox.blocksIngress());
+    return canOpenBlock()
+        && !isAwaitingUploads()
+        && (!(isFinishingWork() || isAwaitingCalls()) || outbox.blocksIngress());
   }
 
   /** See {@link InputSpill#isActive}. */
@@ -461,6 +467,10 @@ public final class Task {
     return hasUnfinishedWork && !isSpilling();
   }
 
+  private boolean isAwaitingCalls() {
+    return calls.isBacklogged() && !isSpilling();
+  }
+
   private String describeWait() {
     return isStopped()
         ? lifecycle.getStopReason()
@@ -473,7 +483,7 @@ public final class Task {
     }
     return isRunning() && isAwaitingUploads()
         ? "its input is throttled until the object store has caught up"
-        : externalValues.describeWait().orElse("");
+        : externalValues.describeWait().or(calls::describeWait).orElse("");
   }
 
   private boolean needsEmptyBlock(long taskTimeMs) {
@@ -481,6 +491,7 @@ public final class Task {
       return false;
     }
     return execution.needsEmptyBlock(taskTimeMs)
+        || calls.hasResults()
         || (tracksProducers && stalls.hasUnloggedDisconnection())
         || watermarks.needsBlock(taskTimeMs, inbox.getBlockTimeMs(), isSource());
   }
@@ -610,6 +621,7 @@ public final class Task {
     inbox.markReleased(endBlockNumber);
     outputs.release(endBlockNumber);
     watermarks.onBlocksReleased(endBlockNumber);
+    calls.advance();
     ingress.advance();
   }
 
@@ -712,6 +724,7 @@ public final class Task {
     }
     if (!isFinishingWork()) {
       inputs.addAll(watermarks.takeInputs(timeMs, getVersion()));
+      inputs.addAll(calls.takeResults());
     }
     inputs.addAll(listOutputLimits());
     if (isSpilling()) {

@@ -13,6 +13,7 @@ import java.util.function.Predicate;
 /**
  * What the tasks of one worker share.
  *
+ * @param mayCallServices false in a warm-up
  * @param isIsolated whether the worker refuses all clients
  * @param onChannelReady receives a channel when it gets slices to send
  * @param flushRequester sends a request to its target's owner, or loses it
@@ -23,6 +24,7 @@ public record TaskServices(
     PipelineVersions versions,
     BatchDecoder batchDecoder,
     ExternalValueCache externalValues,
+    boolean mayCallServices,
     GroupCommit groupCommit,
     TaskScheduler scheduler,
     BufferLimits limits,

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The joins and deduplications in event time, and their outputs in a run without faults. */
@@ -19,7 +20,13 @@ final class OrderedOperators {
 
   /** The event times of a pair differ by less than {@code maxDisorder}. */
   static void defineStages(Stream<Reading> left, Stream<Reading> right, Duration maxDisorder) {
-    left.keyBy(Reading::getPairId, KeyType.LONG)
+    left.mapAsync(
+            "call",
+            (reading, _) -> CompletableFuture.completedFuture(reading),
+            Duration.ofDays(1),
+            2,
+            Reading.CODEC)
+        .keyBy(Reading::getPairId, KeyType.LONG)
         .intervalJoin(
             right.filter("rare", OrderedOperators::isRare).keyBy(Reading::getPairId, KeyType.LONG),
             Reading::eventTimeMs,

@@ -65,6 +65,7 @@ final class InMemoryRunner {
       case Stage.FlatMap(var function) -> function.process(record, context);
       case Stage.KeyedProcess(var function) -> function.process(record, context);
       case Stage.EventTime _ -> context.emit(record);
+      case Stage.AsyncMap _ -> throw new UnsupportedOperationException("mapAsync");
       case Stage.Lookup _ -> throw new UnsupportedOperationException("tables");
       case Stage.Sink(var formatter) -> getOutput(stage.name()).add(formatter.apply(record));
       case Stage.Source _, Stage.Combine _ -> context.emit(record);

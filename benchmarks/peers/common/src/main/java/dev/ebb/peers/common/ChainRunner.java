@@ -138,6 +138,7 @@ public final class ChainRunner {
         combinersByStage.put(stage.index(), combiner);
         yield combiner::addRecord;
       }
+      case Stage.AsyncMap _ -> throw new UnsupportedOperationException("mapAsync");
       case Stage.Lookup _ -> throw new UnsupportedOperationException("tables");
       case Stage.Sink(var formatter) ->
           record -> output.sendMessage(stage.name(), formatter.apply(record));

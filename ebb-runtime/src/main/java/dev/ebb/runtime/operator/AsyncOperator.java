@@ -1,0 +1,246 @@
+package dev.ebb.runtime.operator;
+
+import dev.ebb.api.Message;
+import dev.ebb.api.Stage;
+import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.codec.Decoder;
+import dev.ebb.runtime.keyed.BatchKeys;
+import dev.ebb.runtime.operator.CallResults.Result;
+import dev.ebb.runtime.watermark.Watermark;
+import dev.ebb.state.StateUnavailableException;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletionStage;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The deterministic half of an asynchronous stage. It stores each record, and emits the first
+ * logged result for it. It never calls the function: the task's owner does, through {@link
+ * CallQueue}. See journal/decisions/async-calls.md.
+ */
+final class AsyncOperator extends Operator implements CallQueue {
+  /** Keeps a block's results within an entry of the log. */
+  private static final int MAX_RESULT_BYTES = 4 << 20;
+
+  /** A record whose result has arrived, with either its output or its failure. */
+  private record Completion(
+      Message request,
+      RedriveHeader header,
+      @Nullable Object key,
+      @Nullable Object output,
+      @Nullable Throwable failure) {}
+
+  private final Stage.AsyncMap operation;
+
+  /** Once active it stays so, which keeps its indexes unique. */
+  private final HeldRecords requests;
+
+  private final List<Result> results = new ArrayList<>();
+  private int nextResultIndex;
+
+  AsyncOperator(ChainContext chain, Stage stage, Stage.AsyncMap operation) {
+    super(chain, stage);
+    this.operation = operation;
+    requests = new HeldRecords(chain, stage.name());
+  }
+
+  /** Takes results for the block that has just begun. */
+  void offerResults(CallResults offered) {
+    if (offered.stageName().equals(stage.name())
+        && offered.version() == getVersion()
+        && !chain.isSpeculative) {
+      results.addAll(offered.results());
+    }
+  }
+
+  @Override
+  public String getStageName() {
+    return stage.name();
+  }
+
+  @Override
+  public Stage.AsyncMap getOperation() {
+    return operation;
+  }
+
+  @Override
+  public int getVersion() {
+    return chain.topology.getVersion();
+  }
+
+  @Override
+  public long getFirstIndex() {
+    return requests.getBounds().firstIndex();
+  }
+
+  @Override
+  public long getEndIndex() {
+    return requests.getBounds().endIndex();
+  }
+
+  @Override
+  public @Nullable Request findRequest(long index) {
+    HeldRecords.Entry entry = requests.findEntry(index);
+    if (entry == null) {
+      return null;
+    }
+    HeldRecords.Arrival arrival = entry.arrival();
+    return new Request(
+        arrival.blockNumber(), arrival.keyHash(), entry.message().length, () -> startCall(entry));
+  }
+
+  @Override
+  public Bytes encodeResult(Object result) {
+    byte[] encoded = chain.topology.callInForm(() -> operation.codec().toByteArray(result));
+    if (encoded.length > MAX_RESULT_BYTES) {
+      throw new IllegalArgumentException(
+          "the call's result has %d bytes, but may have %d"
+              .formatted(encoded.length, MAX_RESULT_BYTES));
+    }
+    return Bytes.wrap(encoded);
+  }
+
+  @Override
+  void loadState() {
+    requests.loadBounds();
+    var _ = requests.findFirstEntry();
+  }
+
+  @Override
+  CallLoop createLoop() {
+    return CallLoop.create(this, (_, _) -> {});
+  }
+
+  @Override
+  boolean tryHoldRecord(RecordBatch batch, int index) {
+    if (!chain.isSpeculative) {
+      Object key = stage.keyType() == null ? null : chain.findKey(batch.getKeyIndex(index));
+      Message message =
+          chain.deadLetters.createReplayableMessage(
+              chain.getEdge(batch.getEdgeId(index)), key, batch.getRecord(index));
+      Watermark reached = watermark == null ? Watermark.INITIAL : watermark.createReport();
+      requests.activateQueue();
+      requests.addRecord(
+          message,
+          reached.timeMs(),
+          new HeldRecords.Arrival(
+              reached.confirmedTimeMs(), chain.blockNumber, key == null ? 0 : chain.hashKey(key)));
+    }
+    return true;
+  }
+
+  @Override
+  boolean hasPendingOutputs() {
+    return getFirstIndex() < getEndIndex();
+  }
+
+  /** Passes on no more than the stage had reached when its oldest record arrived. */
+  @Override
+  Watermark limitWatermark(Watermark reached) {
+    HeldRecords.Entry oldest = requests.findFirstEntry();
+    return oldest == null
+        ? reached
+        : reached
+            .withTime(Math.min(reached.timeMs(), oldest.watermarkMs()))
+            .limitConfirmedTime(oldest.arrival().confirmedTimeMs());
+  }
+
+  /** Emits a batch of the block's results, which thus precede its timers and records. */
+  @Override
+  boolean continueTimers(BooleanSupplier shouldYield) {
+    if (results.isEmpty()) {
+      return false;
+    }
+    chain.guard.enterSite(this);
+    chain.clearKeys();
+    List<Completion> completions;
+    try {
+      completions = takeCompletions();
+    } catch (StateUnavailableException e) {
+      chain.rollback();
+      throw e;
+    }
+    completions.forEach(this::emitCompletion);
+    outputs.routeRecords();
+    return true;
+  }
+
+  /** Changes nothing if a read misses. */
+  private List<Completion> takeCompletions() {
+    var completions = new ArrayList<Completion>();
+    var indexes = new LinkedHashSet<Long>();
+    int endIndex = Math.min(results.size(), nextResultIndex + ChainExecutor.BATCH_SIZE);
+    for (Result result : results.subList(nextResultIndex, endIndex)) {
+      // An earlier owner may have logged a result too.
+      HeldRecords.Entry entry = requests.findEntry(result.index());
+      if (entry != null && indexes.add(result.index())) {
+        completions.add(decodeCompletion(Message.CODEC.fromByteArray(entry.message()), result));
+      }
+    }
+    requests.removeEntries(indexes);
+    nextResultIndex = endIndex;
+    if (nextResultIndex == results.size()) {
+      results.clear();
+      nextResultIndex = 0;
+    }
+    return completions;
+  }
+
+  private Completion decodeCompletion(Message request, Result result) {
+    RedriveHeader header = RedriveHeader.find(request).orElseThrow();
+    if (result.failure() != null) {
+      return new Completion(request, header, null, null, result.failure().toThrowable());
+    }
+    try {
+      Object key = stage.keyType() == null ? null : header.decodeKey(stage.keyType().codec());
+      Object output = operation.codec().decode(new Decoder(result.value()));
+      return new Completion(request, header, key, output, null);
+    } catch (Exception | AssertionError e) {
+      return new Completion(request, header, null, null, e);
+    }
+  }
+
+  private void emitCompletion(Completion completion) {
+    Throwable failure = completion.failure;
+    if (failure == null) {
+      beginCall(
+          completion.key == null ? BatchKeys.NO_KEY : chain.getKeys().add(completion.key),
+          DeadLetterReplayer.getPosition(completion.header.id()));
+      try {
+        emit(Objects.requireNonNull(completion.output, "the decoded result is null"));
+      } catch (Exception | AssertionError e) {
+        abortCall();
+        failure = e;
+      }
+    }
+    if (failure != null) {
+      chain.deadLetters.addFailedCall(
+          stage, completion.request, completion.header, failure, checksum);
+    }
+    finishCall();
+  }
+
+  private CompletionStage<Object> startCall(HeldRecords.Entry entry) throws Exception {
+    Message request = Message.CODEC.fromByteArray(entry.message());
+    RedriveHeader header = RedriveHeader.find(request).orElseThrow();
+    Object record = chain.topology.callInForm(() -> chain.heldRecordDecoder.apply(request, header));
+    RedriveHeader.Id id = header.id();
+    String idempotencyKey =
+        stage.name()
+            + "-"
+            + id.timeMs()
+            + "-"
+            + id.shard()
+            + "-"
+            + id.blockNumber()
+            + "-"
+            + id.index();
+    try (var _ = chain.topology.enterClassLoader()) {
+      return Objects.requireNonNull(
+          operation.function().startCall(record, idempotencyKey), "the function returned null");
+    }
+  }
+}

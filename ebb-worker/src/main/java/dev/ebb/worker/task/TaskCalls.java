@@ -1,0 +1,119 @@
+package dev.ebb.worker.task;
+
+import dev.ebb.cluster.io.Cancellable;
+import dev.ebb.cluster.io.EventLoop;
+import dev.ebb.runtime.async.CallDispatcher;
+import dev.ebb.runtime.operator.CallQueue;
+import dev.ebb.state.StateUnavailableException;
+import dev.ebb.worker.format.Input;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes the outside calls of a running task, for records that are durable. A task that replays, a
+ * standby and a warm-up therefore make none.
+ */
+final class TaskCalls {
+  private final Task task;
+  private final EventLoop loop;
+  private final ExecutorBinding binding;
+  private final boolean isEnabled;
+  private final CallDispatcher dispatcher;
+  private final AtomicBoolean isAdvanceQueued = new AtomicBoolean();
+  private @Nullable Cancellable timeoutTimer;
+  private boolean isWaitingForStore;
+
+  TaskCalls(Task task, TaskServices services, ExecutorBinding binding) {
+    this.task = task;
+    this.binding = binding;
+    loop = services.loop();
+    isEnabled = services.mayCallServices();
+    dispatcher = new CallDispatcher(this::runOffLoop, this::queueAdvance);
+  }
+
+  /** Starts the calls that can start, and collects the results. */
+  void advance() {
+    List<? extends CallQueue> queues = binding.findCallQueues();
+    if (!isEnabled || queues == null || !task.isRunning()) {
+      return;
+    }
+    dispatcher.setQueues(queues);
+    if (queues.isEmpty() || isWaitingForStore) {
+      return;
+    }
+    try {
+      dispatcher.advance(task.getReleasedEndBlockNumber(), getNowMs());
+    } catch (StateUnavailableException _) {
+      isWaitingForStore = true;
+      task.getStore().whenReadsComplete(this::continueAfterReads);
+    }
+    long timeoutMs = dispatcher.getNextTimeoutMs();
+    if (timeoutTimer == null && timeoutMs != Long.MAX_VALUE) {
+      timeoutTimer = loop.schedule(Duration.ofMillis(timeoutMs - getNowMs()), this::handleTimeout);
+    }
+  }
+
+  boolean hasResults() {
+    return dispatcher.hasResults();
+  }
+
+  /** Returns inputs for the block that is being opened. */
+  List<Input> takeResults() {
+    return hasResults() ? List.of(Input.CallsEnded.of(dispatcher.takeResults())) : List.of();
+  }
+
+  /** Returns whether the task must admit no input. Its results need no admission. */
+  boolean isBacklogged() {
+    return dispatcher.findBackloggedStage() != null;
+  }
+
+  Optional<String> describeWait() {
+    return Optional.ofNullable(dispatcher.findBackloggedStage())
+        .map("its input waits for the calls of stage '%s'"::formatted);
+  }
+
+  void close() {
+    dispatcher.cancelCalls();
+    if (timeoutTimer != null) {
+      timeoutTimer.cancel();
+    }
+  }
+
+  private void continueAfterReads() {
+    isWaitingForStore = false;
+    advance();
+  }
+
+  private void handleTimeout() {
+    timeoutTimer = null;
+    advance();
+  }
+
+  /** Any thread may call it. */
+  private void queueAdvance() {
+    if (!isAdvanceQueued.getAndSet(true)) {
+      loop.execute(
+          () -> {
+            isAdvanceQueued.set(false);
+            advance();
+          });
+    }
+  }
+
+  private void runOffLoop(Runnable action) {
+    loop.whenSucceeded(
+        loop.offload(
+            () -> {
+              action.run();
+              return true;
+            }),
+        _ -> {});
+  }
+
+  private long getNowMs() {
+    return Duration.ofNanos(loop.getNanoTime()).toMillis();
+  }
+}

@@ -1,0 +1,112 @@
+package dev.ebb.simulated;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ebb.api.KeyType;
+import dev.ebb.api.Pipeline;
+import dev.ebb.api.Stream;
+import dev.ebb.api.codec.Codecs;
+import dev.ebb.simulated.cluster.SimulatedNode;
+import dev.ebb.simulated.fault.Faults;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class AsyncCallTest extends RestoreFixture {
+  private final Map<Long, List<String>> idempotencyKeysByNumber = new HashMap<>();
+  private final List<Runnable> pendingAnswers = new ArrayList<>();
+  private LongPredicate isAnswered = _ -> true;
+
+  /** The key 3 waits for its first number, so the stored queues have gaps. */
+  @ParameterizedTest
+  @CsvSource({"true,2", "true,5", "false,1", "false,3"})
+  void repeatsUnfinishedCallsAfterRestore(boolean isKeyed, int shardCount) throws Exception {
+    isAnswered = number -> number != 3;
+    startCluster(createPipeline(isKeyed, 100));
+    sendNumbers(0, LongStream.range(0, 50));
+    cluster.getSimulation().runFor(Duration.ofSeconds(1));
+    writeBackup();
+
+    isAnswered = _ -> true;
+    restoreCluster(shardCount, Duration.ofMinutes(1));
+
+    List<Long> results = consumer.listReceived("results", 0);
+    assertThat(results).hasSize(50).doesNotHaveDuplicates();
+    assertThat(results.stream().filter(number -> number % 7 == 3)).isSorted();
+    idempotencyKeysByNumber.forEach(
+        (number, keys) ->
+            assertThat(keys)
+                .hasSize((isKeyed ? number % 7 == 3 : number >= 3) ? 2 : 1)
+                .containsOnly(keys.getFirst()));
+  }
+
+  @Test
+  void repeatsNoFinishedCallAfterFailover() {
+    startCluster(createPipeline(/* isKeyed= */ true, 100));
+    sendNumbers(0, LongStream.range(0, 50));
+    cluster.getSimulation().runFor(Duration.ofMillis(500));
+
+    cluster
+        .listNodes(SimulatedNode::isWorker)
+        .forEach(node -> new Faults(cluster).crashNode(node, Duration.ofSeconds(1)));
+    cluster.getSimulation().runFor(Duration.ofSeconds(15));
+    sendNumbers(0, LongStream.of(50));
+    cluster.getSimulation().runFor(Duration.ofSeconds(1));
+
+    assertThat(idempotencyKeysByNumber.values()).hasSize(51).allMatch(keys -> keys.size() == 1);
+  }
+
+  @Test
+  void admitsNoInputWhileServiceIsBehind() {
+    isAnswered = _ -> false;
+    startCluster(createPipeline(/* isKeyed= */ true, 2));
+    cluster.waitForStatus("all tasks run", status -> status.isReady());
+    var client = new NumberClient(cluster);
+    cluster.getSimulation().runFor(Duration.ofSeconds(20));
+
+    assertThat(idempotencyKeysByNumber).hasSize(2 * SHARD_COUNT);
+    assertThat(client.acknowledged).hasSizeBetween(2 * SHARD_COUNT, 50);
+    assertThat(cluster.findStatus().orElseThrow().waits())
+        .anyMatch(wait -> wait.contains("its input waits for the calls of stage 'call'"));
+
+    isAnswered = _ -> true;
+    pendingAnswers.forEach(Runnable::run);
+    long nextNumber = client.getNextNumber();
+    cluster.getSimulation().runFor(Duration.ofSeconds(5));
+    client.stopProducing();
+    cluster.getSimulation().runFor(Duration.ofSeconds(2));
+
+    assertThat(client.acknowledged.tailSet(nextNumber)).hasSizeGreaterThan(200);
+    assertThat(client.listReceived("results", 0))
+        .doesNotHaveDuplicates()
+        .containsAll(client.acknowledged);
+  }
+
+  private Pipeline createPipeline(boolean isKeyed, int capacity) {
+    var pipeline = new Pipeline();
+    Stream<Long> numbers = readNumbers(pipeline);
+    (isKeyed ? numbers.keyBy(number -> number % 7, KeyType.LONG) : numbers)
+        .mapAsync("call", this::startCall, Duration.ofHours(1), capacity, Codecs.LONG)
+        .sinkTo("results", NumberClient::toMessage);
+    return pipeline;
+  }
+
+  private CompletableFuture<Long> startCall(Long number, String idempotencyKey) {
+    idempotencyKeysByNumber.computeIfAbsent(number, _ -> new ArrayList<>()).add(idempotencyKey);
+    var future = new CompletableFuture<Long>();
+    if (isAnswered.test(number)) {
+      future.complete(number);
+    } else {
+      pendingAnswers.add(() -> future.complete(number));
+    }
+    return future;
+  }
+}
