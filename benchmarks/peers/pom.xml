@@ -17,10 +17,15 @@
     <module>common</module>
     <module>broker</module>
     <module>flink</module>
+    <module>operators</module>
     <module>streams</module>
     <module>jet</module>
     <module>harness</module>
   </modules>
+
+  <properties>
+    <flink.version>2.2.1</flink.version>
+  </properties>
 
   <dependencies>
     <dependency>

@@ -10,10 +10,6 @@
   <artifactId>ebb-peers-flink</artifactId>
   <description>The fleet pipeline on Apache Flink.</description>
 
-  <properties>
-    <flink.version>2.2.1</flink.version>
-  </properties>
-
   <dependencies>
     <dependency>
       <groupId>dev.ebb</groupId>
