@@ -9,13 +9,14 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The joins and deduplications in event time, and their outputs in a run without faults. */
 final class OrderedOperators {
-  private final Map<Integer, TreeSet<Long>> versionTimesByFeedPair = new HashMap<>();
+  private final Map<Integer, NavigableSet<Long>> versionTimesByFeedPair = new HashMap<>();
   private final List<Reading> leftReadings = new ArrayList<>();
 
   /** The event times of a pair differ by less than {@code maxDisorder}. */
@@ -74,7 +75,7 @@ final class OrderedOperators {
     return outputs;
   }
 
-  private TreeSet<Long> getVersionTimes(Reading reading) {
+  private NavigableSet<Long> getVersionTimes(Reading reading) {
     return versionTimesByFeedPair.computeIfAbsent(getFeedPair(reading), _ -> new TreeSet<>());
   }
 
