@@ -18,10 +18,13 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Lowers the priority of the JIT compiler and of the collector's concurrent marking. On one core
- * they otherwise take half of a node's start, and half of a worker after each migration and during
- * each marking cycle: see journal/decisions/planner.md. The JVM's own option for this prints a
- * warning unless it runs as root.
+ * Lowers the priority of the optimizing compiler and of the collector's concurrent marking. On one
+ * core they otherwise take half of a node's start, and half of a worker after each migration and
+ * during each marking cycle: see journal/decisions/planner.md. The JVM's own option for this prints
+ * a warning unless it runs as root.
+ *
+ * <p>C1 keeps its priority. The methods in its queue run in the interpreter, and it scans the whole
+ * queue for each of them: see journal/decisions/moving-tasks-to-a-new-jvm.md.
  */
 public final class JvmThreadPriority {
   private static final Logger LOG = LoggerFactory.getLogger(JvmThreadPriority.class);
@@ -60,7 +63,7 @@ public final class JvmThreadPriority {
   private static boolean isBackgroundThread(Path thread) {
     try {
       String name = Files.readString(thread.resolve("comm"), StandardCharsets.ISO_8859_1);
-      return name.contains(" CompilerThre") || name.startsWith("G1 Conc#");
+      return name.startsWith("C2 CompilerThre") || name.startsWith("G1 Conc#");
     } catch (IOException _) {
       return false; // The thread has exited.
     }

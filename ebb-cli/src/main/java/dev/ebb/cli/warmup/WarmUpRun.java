@@ -44,8 +44,11 @@ public final class WarmUpRun implements Cancellable {
   private static final String COMPILED = "the code is compiled";
   private static final int MAX_SHARD_COUNT = 4;
 
-  /** Twice the calls after which {@code bin/jvm.options} has a method optimized. */
-  private static final long MIN_RECORD_COUNT = 100_000;
+  /**
+   * The run ends after this many consecutive steps with little compilation. In that time, cheap
+   * records exceed the calls after which {@code bin/jvm.options} has a method optimized.
+   */
+  private static final int MIN_QUIET_STEP_COUNT = 3;
 
   private static final Duration STEP_DURATION = Duration.ofMillis(500);
   private static final Duration COMPILER_POLL_INTERVAL = Duration.ofMillis(15);
@@ -150,7 +153,7 @@ public final class WarmUpRun implements Cancellable {
 
   private void sendUntilCompiled(SampleLoad load, BooleanSupplier isAwaited) throws IOException {
     try (load) {
-      long compilerMs;
+      int quietStepCount = 0;
       do {
         long previousMs = getCompilerTimeMs();
         for (long endNanos = System.nanoTime() + STEP_DURATION.toNanos();
@@ -161,10 +164,10 @@ public final class WarmUpRun implements Cancellable {
         }
         load.sendRedirectedSample();
         load.chooseTaskToMove().ifPresent(cluster::migrateTask);
-        compilerMs = getCompilerTimeMs() - previousMs;
-      } while (!isAwaited.getAsBoolean()
-          || recordCount < MIN_RECORD_COUNT
-          || compilerMs > MAX_COMPILER_SHARE * STEP_DURATION.toMillis());
+        long compilerMs = getCompilerTimeMs() - previousMs;
+        quietStepCount =
+            compilerMs > MAX_COMPILER_SHARE * STEP_DURATION.toMillis() ? 0 : quietStepCount + 1;
+      } while (!isAwaited.getAsBoolean() || quietStepCount < MIN_QUIET_STEP_COUNT);
     }
   }
 

@@ -97,20 +97,12 @@ final class Migration implements StandbyFeed.Listener {
     startNanos = worker.loop().getNanoTime();
   }
 
-  /** {@code isSourceBusy} has the effect of {@link #markUrgent}. */
-  void start(Duration timeout, boolean isSourceBusy) {
-    isUrgent = isSourceBusy;
+  /** An urgent migration does not wait for the end of a round. */
+  void start(Duration timeout, boolean isUrgent) {
+    this.isUrgent = isUrgent;
     task.setLeaving(true);
     deadlineTimer = worker.loop().schedule(timeout, () -> abort("the deadline has passed"));
-    feed.startMigration(this, isUrgent);
-  }
-
-  /** Waits neither for the target's warm-up, nor for the end of a round. */
-  void markUrgent() {
-    isUrgent = true;
-    if (isIn(State.OFFERING)) {
-      feed.endHolderWarmUp();
-    }
+    feed.startMigration(this);
   }
 
   @Override

@@ -21,10 +21,7 @@ import org.slf4j.LoggerFactory;
 public final class Migrations implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Migrations.class);
 
-  /**
-   * One task saturates a cold JVM for seconds, so only a source that is late itself ends the
-   * warm-up of a target. Its work waits for this part of a second.
-   */
+  /** If work waits for this part of a second, rounds leave no idle time for a handover. */
   private static final double SATURATION_FRACTION = 0.5;
 
   private final WorkerServices worker;
@@ -89,11 +86,6 @@ public final class Migrations implements AutoCloseable {
   public void observeLoad(WorkerReport report) {
     isSaturated =
         report.saturatedNanos() > SATURATION_FRACTION * report.intervalNanos() * report.coreCount();
-    for (Attempt attempt : attempts.values()) {
-      if (isSaturated && attempt.migration != null) {
-        attempt.migration.markUrgent();
-      }
-    }
   }
 
   /** Forgets the failed attempt of a task that has left. */

@@ -122,10 +122,7 @@ final class HeldStandbys implements Receiver<StandbyMessage>, Standby.Holder {
   }
 
   @Override
-  public void whenWarm(boolean endsWarmUp, Runnable action) {
-    if (endsWarmUp) {
-      warmUp.endWarmUp();
-    }
+  public void whenWarm(Runnable action) {
     warmUp.whenEnded(action);
   }
 

@@ -38,8 +38,8 @@ final class Standby implements StandbyState.Listener {
 
     ChainWarmUps getWarmUps();
 
-    /** Runs {@code action} once a new JVM has warmed up, or at once if {@code endsWarmUp}. */
-    void whenWarm(boolean endsWarmUp, Runnable action);
+    /** Runs {@code action} once a new JVM has warmed up. */
+    void whenWarm(Runnable action);
 
     /** Submits {@code command}. Once that is accepted, the task's recovery promotes the standby. */
     void claimTask(Command.TransferTask command, Runnable onRejected);
@@ -152,9 +152,9 @@ final class Standby implements StandbyState.Listener {
       case StandbyMessage.Uploaded uploaded ->
           state.addUploadedCheckpoint(uploaded.cutNumber(), uploaded.checkpoint());
       case StandbyMessage.Committed _ -> state.commitCheckpoint();
-      case StandbyMessage.Offer offer -> {
+      case StandbyMessage.Offer _ -> {
         setOffered(true);
-        holder.whenWarm(offer.endsWarmUp(), this::answerOffer);
+        holder.whenWarm(this::answerOffer);
       }
       case StandbyMessage.Withdraw _ -> setOffered(false);
       case StandbyMessage.Handover received -> claimTask(received);

@@ -61,7 +61,6 @@ public final class StandbyFeed implements OwnedTask.CheckpointObserver {
   private final PendingCuts cuts;
   private @Nullable ChunkSender sender;
   private @Nullable Listener migration;
-  private StandbyMessage.@Nullable Offer offer;
   private StandbyMessage.@Nullable Handover handover;
   private long captureCutNumber;
   private long cutBlockNumber;
@@ -120,24 +119,14 @@ public final class StandbyFeed implements OwnedTask.CheckpointObserver {
   }
 
   /** Asks the holder to get ready for the task, and sends all deltas without delay from now on. */
-  public void startMigration(Listener listener, boolean endsWarmUp) {
+  public void startMigration(Listener listener) {
     migration = listener;
-    offer = new StandbyMessage.Offer(stream, endsWarmUp);
     if (closeReason != null) {
       listener.onClosed(closeReason);
     } else if (sender != null) {
       sendOffer(sender);
       requestCut();
       advance();
-    }
-  }
-
-  public void endHolderWarmUp() {
-    if (offer != null && !offer.endsWarmUp()) {
-      offer = new StandbyMessage.Offer(stream, /* endsWarmUp= */ true);
-      if (sender != null) {
-        link.send(offer);
-      }
     }
   }
 
@@ -150,7 +139,6 @@ public final class StandbyFeed implements OwnedTask.CheckpointObserver {
   /** Leaves the standby as it was before the migration. */
   public void endMigration() {
     migration = null;
-    offer = null;
     handover = null;
     if (sender != null && isActive()) {
       sender.setPace(ChunkSender.Pace.STANDING);
@@ -322,7 +310,7 @@ public final class StandbyFeed implements OwnedTask.CheckpointObserver {
         .findPendingCheckpoint()
         .ifPresent(pending -> link.send(new StandbyMessage.Uploaded(stream, 0, pending)));
     owned.setCheckpointObserver(this);
-    if (offer != null) {
+    if (migration != null) {
       sendOffer(opened);
     }
     cuts.skipSettling(addCut(task.takeSnapshot(), /* isCapture= */ false));
@@ -330,7 +318,7 @@ public final class StandbyFeed implements OwnedTask.CheckpointObserver {
 
   private void sendOffer(ChunkSender opened) {
     opened.setPace(ChunkSender.Pace.MIGRATING);
-    link.send(Objects.requireNonNull(offer));
+    link.send(new StandbyMessage.Offer(stream));
   }
 
   /** Seals no block early, so that a cut neither adds a block nor copies a round's inputs. */

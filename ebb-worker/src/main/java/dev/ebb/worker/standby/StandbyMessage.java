@@ -54,13 +54,8 @@ sealed interface StandbyMessage {
   /** Says that the checkpoint of the latest {@link Uploaded} is committed. */
   record Committed(long stream) implements StandbyMessage {}
 
-  /**
-   * Announces a migration, which the holder answers with {@link Ready}. It may be repeated.
-   *
-   * @param endsWarmUp whether the source's inputs are late, so that it cannot wait for the holder's
-   *     warm-up
-   */
-  record Offer(long stream, boolean endsWarmUp) implements StandbyMessage {}
+  /** Announces a migration, which the holder answers with {@link Ready} once it has warmed up. */
+  record Offer(long stream) implements StandbyMessage {}
 
   /** Ends a migration, after which the standby remains. */
   record Withdraw(long stream) implements StandbyMessage {}

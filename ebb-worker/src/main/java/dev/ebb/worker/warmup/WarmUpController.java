@@ -19,11 +19,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Warms up a new JVM between its allocation and its first task, with live records of the cluster.
- * Planned migrations wait for that. A recovery or a saturated source ends it at once.
+ * Migrations wait for that, since interpreted code is slower than any saturated source. A recovery ends it at once.
  */
 public final class WarmUpController implements ControlPlane.Listener, AutoCloseable {
   /** After this time, the warm-up continues only until a migration arrives. */
-  private static final Duration MAX_MIGRATION_DELAY = Duration.ofSeconds(10);
+  private static final Duration MAX_MIGRATION_DELAY = Duration.ofSeconds(9);
 
   private static final Duration TIMEOUT = Duration.ofSeconds(15);
 
@@ -72,7 +72,7 @@ public final class WarmUpController implements ControlPlane.Listener, AutoClosea
     }
   }
 
-  public void endWarmUp() {
+  private void endWarmUp() {
     state = State.ENDED;
     if (collector != null) {
       collector.cancel();
