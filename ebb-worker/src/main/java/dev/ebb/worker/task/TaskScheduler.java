@@ -12,8 +12,8 @@ import java.util.stream.Stream;
 /**
  * Runs a worker's runnable tasks in turn, and returns to the loop often enough for its I/O. Tasks
  * with a sealed block come first, as the round's commit waits for them. Replays use the time that
- * is left, and every fifth turn while the others leave none. The short replay of a promoted standby
- * gets every second turn.
+ * is left, and every fifth turn while the others leave none. The replay of a promoted standby has
+ * the oldest records, so it goes first. If it turns out to be long, it gets every second turn.
  */
 public final class TaskScheduler {
   private static final int TURNS_PER_REPLAY_TURN = 5;
@@ -21,6 +21,11 @@ public final class TaskScheduler {
 
   /** A block that takes longer than this alternates with the others. */
   private static final long MAX_EXCLUSIVE_NANOS = Duration.ofMillis(25).toNanos();
+
+  /**
+   * Covers the usual lag of a standby, and bounds the delay that one replay adds to other tasks.
+   */
+  private static final long MAX_EXCLUSIVE_REPLAY_NANOS = Duration.ofMillis(400).toNanos();
 
   private final EventLoop loop;
   private final WorkerMetrics metrics;
@@ -185,7 +190,8 @@ public final class TaskScheduler {
     }
     if (!replayingTasks.isEmpty()
         && replayingTasks.getFirst().getTask().getReplay().isFromStandby()
-        && ++promotedTurnCount % 2 == 0) {
+        && (replayingTasks.getFirst().getExecutionNanos() < MAX_EXCLUSIVE_REPLAY_NANOS
+            || ++promotedTurnCount % 2 == 0)) {
       return replayingTasks.getFirst();
     }
     boolean isSaturated = nowNanos - servingStartNanos > flushInterval.get().toNanos();

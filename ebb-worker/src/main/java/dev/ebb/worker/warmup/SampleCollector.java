@@ -13,14 +13,18 @@ import java.util.concurrent.CompletableFuture;
 
 /** Collects the producers' batches from successive blocks of a task on another worker. */
 final class SampleCollector implements Receiver<SampleMessage>, Cancellable {
-  /** Fewer in the first responses mean a load that is too light to need compiled code. */
-  private static final int MIN_RECORD_COUNT = 60;
+  /**
+   * The cluster's load needs no compiled code if all source tasks together have fewer records in
+   * the first responses. That is about 1,200 a second.
+   */
+  private static final int MIN_RECORD_COUNT = 360;
 
   private static final int MAX_LIGHT_REQUEST_COUNT = 3;
   private static final int MAX_REQUEST_COUNT = 10;
 
   private final WorkerServices worker;
   private final TaskId task;
+  private final int sourceTaskCount;
   private final Runnable onLoadKnown;
   private final Connection<SampleMessage> connection;
   private final List<Bytes> batches = new ArrayList<>();
@@ -30,7 +34,13 @@ final class SampleCollector implements Receiver<SampleMessage>, Cancellable {
   private int requestCount;
 
   /** {@code onLoadKnown} runs as soon as {@link #isLight} is final. */
-  SampleCollector(WorkerServices worker, TaskId task, Address owner, Runnable onLoadKnown) {
+  SampleCollector(
+      WorkerServices worker,
+      TaskId task,
+      int sourceTaskCount,
+      Address owner,
+      Runnable onLoadKnown) {
+    this.sourceTaskCount = sourceTaskCount;
     this.worker = worker;
     this.task = task;
     this.onLoadKnown = onLoadKnown;
@@ -38,9 +48,9 @@ final class SampleCollector implements Receiver<SampleMessage>, Cancellable {
     sendRequest();
   }
 
-  /** Returns whether the task has a light load, or its owner has failed. */
+  /** Returns whether the cluster has a light load, or the task's owner has failed. */
   boolean isLight() {
-    return recordCount < MIN_RECORD_COUNT;
+    return (long) recordCount * sourceTaskCount < MIN_RECORD_COUNT;
   }
 
   CompletableFuture<List<Bytes>> getBatches() {

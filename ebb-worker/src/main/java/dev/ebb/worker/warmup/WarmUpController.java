@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Warms up a new JVM between its allocation and its first task, with live records of the cluster.
- * Migrations wait for that, since interpreted code is slower than any saturated source. A recovery ends it at once.
+ * Migrations wait for that, since interpreted code is slower than any saturated source. A recovery
+ * ends it at once.
  */
 public final class WarmUpController implements ControlPlane.Listener, AutoCloseable {
   /** After this time, the warm-up continues only until a migration arrives. */
@@ -146,7 +147,11 @@ public final class WarmUpController implements ControlPlane.Listener, AutoClosea
     }
     collector =
         new SampleCollector(
-            worker, route.task(), owner.descriptor().address(), () -> describeSample(route.task()));
+            worker,
+            route.task(),
+            sources.size(),
+            owner.descriptor().address(),
+            () -> describeSample(route.task()));
   }
 
   /** The run starts its cluster while the rest of the sample arrives. */
