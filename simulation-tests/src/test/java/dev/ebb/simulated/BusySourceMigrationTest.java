@@ -54,29 +54,25 @@ class BusySourceMigrationTest {
   }
 
   @Test
-  void endsTheWarmUpOfTheTargetOnlyOnceTheSourceIsSaturated() {
+  void waitsForTheWarmUpOfTheTargetButNotBeyondItsLimit() {
     startOneWorker(1);
     for (SimulatedNode node : cluster.listNodes(node -> node.isWorker() && !isAllocated(node))) {
       node.stop(Machine::crash);
       node.setWarmUpRunner((_, _, _, _, _) -> () -> {});
       node.start();
     }
-    sendPeriodically(Duration.ofMillis(100), 100);
+    // No task has many records, but all of them together need compiled code.
+    sendPeriodically(Duration.ofMillis(100), 16);
     simulation.runFor(Duration.ofSeconds(10));
 
     cluster.scale(2);
-    simulation.runFor(Duration.ofSeconds(4));
+    simulation.runFor(Duration.ofSeconds(3));
+    recordCost = Duration.ofNanos(600_000); // Saturates the source.
+    simulation.runFor(Duration.ofSeconds(5));
     assertThat(cluster.findStatus().orElseThrow().migrations().inProgress()).isPositive();
     assertThat(countMigrations()).isZero();
 
-    // Work waits for about a quarter of a second, which is no saturation.
-    recordCost = Duration.ofNanos(100_000);
-    cluster.getLoop().schedule(Duration.ofMillis(300), () -> recordCost = Duration.ZERO);
-    simulation.runFor(Duration.ofSeconds(2));
-    assertThat(countMigrations()).isZero();
-
-    recordCost = Duration.ofNanos(100_000);
-    simulation.runFor(Duration.ofSeconds(3));
+    simulation.runFor(Duration.ofSeconds(4));
     assertThat(countMigrations()).isPositive();
   }
 

@@ -9,6 +9,7 @@ import dev.ebb.api.Message;
 import dev.ebb.api.Pipeline;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codecs;
+import dev.ebb.api.state.MapState;
 import dev.ebb.api.state.ValueState;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.io.Cancellable;
@@ -23,6 +24,7 @@ import dev.ebb.simulation.Transmission;
 import dev.ebb.worker.topic.ProducerBatch;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -35,6 +37,10 @@ class TaskStandbyTest {
   private static final ValueState.Descriptor<Long> COUNT =
       new ValueState.Descriptor<>("count", Codecs.LONG, 0L);
 
+  private static final MapState.Descriptor<Long, Bytes> PADDING =
+      new MapState.Descriptor<>("padding", Codecs.LONG, Codecs.BYTES);
+  private static final int PADDING_ENTRY_COUNT = 40;
+
   /** The numbers of one large batch start here. */
   private static final long FIRST_BATCH_NUMBER = 1L << 40;
 
@@ -44,7 +50,9 @@ class TaskStandbyTest {
   private final List<Call> calls = new ArrayList<>();
   private SimulatedCluster cluster;
   private NumberClient client;
+  private long batchCount;
   private String slowHost = "";
+  private String paddingHost = "";
 
   @ParameterizedTest(name = "the owner leads the coordinators: {0}")
   @ValueSource(booleans = {false, true})
@@ -107,6 +115,30 @@ class TaskStandbyTest {
     assertThat(countBatchCalls(source)).isBetween(1L, recordCount / 2L);
     verifyOutputs();
     assertThat(client.listReceived("counts", 0).size()).isGreaterThan(recordCount);
+  }
+
+  /** The task overwrites 4 MB in less time than a delta of that size takes. */
+  @Test
+  void throttlesATaskThatOutrunsItsDeltas() {
+    startCluster(new ClusterConfig(1, false, 2, 1, true, 64 << 20, 2, 1, 1));
+    SimulatedNode source = getOwner();
+    SimulatedNode target =
+        cluster.listNodes(node -> node.isWorker() && !node.equals(source)).getFirst();
+    simulation.delayLink(target.getMachine(), source.getMachine(), Duration.ofMillis(50));
+    paddingHost = source.getMachine().getHost();
+    Cancellable batches =
+        cluster
+            .getLoop()
+            .schedulePeriodically(Duration.ofMillis(20), () -> sendBatch(PADDING_ENTRY_COUNT / 4));
+    simulation.runFor(Duration.ofSeconds(1));
+
+    cluster.submit(new OperatorRequest.Drain(source.getId(), false));
+
+    assertThat(cluster.tryWaitUntil(() -> getOwner().equals(target), Duration.ofSeconds(10)))
+        .as("the task has moved")
+        .isTrue();
+    batches.cancel();
+    verifyOutputs();
   }
 
   @Test
@@ -199,6 +231,11 @@ class TaskStandbyTest {
     }
     ValueState<Long> count = context.getState(COUNT);
     count.set(count.get() + 1);
+    if (host.equals(paddingHost)) {
+      var padding = new byte[100 << 10];
+      Arrays.fill(padding, count.get().byteValue());
+      context.getState(PADDING).put(count.get() % PADDING_ENTRY_COUNT, Bytes.wrap(padding));
+    }
     context.emit(count.get());
   }
 
@@ -208,7 +245,7 @@ class TaskStandbyTest {
             .mapToObj(index -> NumberClient.toMessage(FIRST_BATCH_NUMBER + index))
             .toList();
     var payload = Bytes.wrap(SimulatedNode.BATCH_CODEC.toByteArray(messages));
-    var batch = new ProducerBatch(FIRST_BATCH_NUMBER + calls.size(), 0, 0, recordCount, 0, payload);
+    var batch = new ProducerBatch(FIRST_BATCH_NUMBER + ++batchCount, 0, 0, recordCount, 0, payload);
     getOwner().call(service -> service.produce(service.getTopics().getFirst(), 0, batch, _ -> {}));
   }
 
