@@ -58,11 +58,11 @@ class PromotedReplayTest {
         "all tasks have standbys", status -> status.tasks().withStandby() == SHARD_COUNT);
     List<SimulatedNode> workers = cluster.listNodes(SimulatedNode::isWorker);
     cluster.getLoop().schedulePeriodically(Duration.ofMillis(100), () -> sendBatch(workers));
-    simulation.runFor(Duration.ofSeconds(3));
+    simulation.runFor(Duration.ofMillis(3500));
 
-    survivorHost = workers.getFirst().getMachine().getHost();
-    simulation.runFor(Duration.ofMillis(500));
-    workers.getLast().stop(Machine::kill);
+    // It has one core, as all nodes with odd ids.
+    survivorHost = workers.getLast().getMachine().getHost();
+    workers.getFirst().stop(Machine::kill);
     simulation.runFor(Duration.ofSeconds(5));
 
     List<Boolean> flagsDuringReplay =

@@ -39,7 +39,7 @@ class TaskStandbyTest {
 
   private static final MapState.Descriptor<Long, Bytes> PADDING =
       new MapState.Descriptor<>("padding", Codecs.LONG, Codecs.BYTES);
-  private static final int PADDING_ENTRY_COUNT = 40;
+  private static final int PADDING_ENTRY_COUNT = 250;
 
   /** The numbers of one large batch start here. */
   private static final long FIRST_BATCH_NUMBER = 1L << 40;
@@ -117,24 +117,25 @@ class TaskStandbyTest {
     assertThat(client.listReceived("counts", 0).size()).isGreaterThan(recordCount);
   }
 
-  /** The task overwrites 4 MB in less time than a delta of that size takes. */
+  /**
+   * The task overwrites 25 MB in less time than a delta of that size takes, which is longer than a
+   * pause may be. Each block writes more than the limit for a last delta.
+   */
   @Test
   void throttlesATaskThatOutrunsItsDeltas() {
-    startCluster(new ClusterConfig(1, false, 2, 1, true, 64 << 20, 2, 1, 1));
+    startCluster(new ClusterConfig(1, false, 2, 1, true, 256 << 20, 2, 1, 1));
     SimulatedNode source = getOwner();
     SimulatedNode target =
         cluster.listNodes(node -> node.isWorker() && !node.equals(source)).getFirst();
-    simulation.delayLink(target.getMachine(), source.getMachine(), Duration.ofMillis(50));
+    simulation.delayLink(target.getMachine(), source.getMachine(), Duration.ofMillis(100));
     paddingHost = source.getMachine().getHost();
     Cancellable batches =
-        cluster
-            .getLoop()
-            .schedulePeriodically(Duration.ofMillis(20), () -> sendBatch(PADDING_ENTRY_COUNT / 4));
+        cluster.getLoop().schedulePeriodically(Duration.ofMillis(10), () -> sendBatch(3));
     simulation.runFor(Duration.ofSeconds(1));
 
     cluster.submit(new OperatorRequest.Drain(source.getId(), false));
 
-    assertThat(cluster.tryWaitUntil(() -> getOwner().equals(target), Duration.ofSeconds(10)))
+    assertThat(cluster.tryWaitUntil(() -> getOwner().equals(target), Duration.ofSeconds(15)))
         .as("the task has moved")
         .isTrue();
     batches.cancel();

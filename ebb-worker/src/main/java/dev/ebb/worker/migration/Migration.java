@@ -77,6 +77,7 @@ final class Migration implements StandbyFeed.Listener {
   private long handoverNanos;
   private long readyBytes;
   private long progressBytes = -1;
+  private long deltaBytes;
   private int deltaCount;
   private boolean isUrgent;
   private boolean hasInterruptedBlock;
@@ -210,6 +211,7 @@ final class Migration implements StandbyFeed.Listener {
   private void awaitBlockEnd() {
     state = State.AWAITING_BLOCK_END;
     startTimer(MAX_BLOCK_WAIT, this::interruptBlock);
+    feed.hurryDeltas(/* throttlesTask= */ false); // A blocked task could not end its block.
     task.runBetweenBlocks(this::cutTask);
   }
 
@@ -223,14 +225,22 @@ final class Migration implements StandbyFeed.Listener {
       abort(
           "its queues and buffers hold %d bytes, over %d"
               .formatted(sizeBytes, StandbyFeed.MAX_SNAPSHOT_BYTES));
-    } else if (feed.getBacklogBytes() > MAX_LAST_DELTA_BYTES) {
+    } else if (needsFurtherDelta()) {
       deltaCount++;
+      deltaBytes = feed.getBacklogBytes();
       feed.addCut(snapshot);
       sendDeltas();
     } else {
       feed.addCut(snapshot);
       freezeTask();
     }
+  }
+
+  /** Throttling halves each delta, except for the writes of the block that precedes its cut. */
+  private boolean needsFurtherDelta() {
+    long backlogBytes = feed.getBacklogBytes();
+    return backlogBytes > MAX_LAST_DELTA_BYTES
+        && (!isThrottling() || backlogBytes < deltaBytes * 3 / 4);
   }
 
   private void interruptBlock() {

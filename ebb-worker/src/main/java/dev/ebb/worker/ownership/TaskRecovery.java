@@ -246,6 +246,7 @@ final class TaskRecovery implements AutoCloseable {
 
   private void activateTask(Task task, Ownership ownership) {
     task.getStore().activate();
+    task.getReplay().setSpeculative(false);
     if (findTransientState() == null) {
       task.watchPreviousOwners(createRejoinCheck(worker.control(), ownership.ranges()));
     }
@@ -381,6 +382,8 @@ final class TaskRecovery implements AutoCloseable {
     applyOverride();
     if (speculationBase == null) {
       activateTask(task, ownership);
+    } else {
+      task.getReplay().setSpeculative(true);
     }
     readBlocks(task);
   }

@@ -130,8 +130,7 @@ final class ChunkSender {
           new StandbyMessage.Chunk(
               stream, services.compressor().apply(rows), sentPosition, isPaced));
       if (pace == Pace.THROTTLING) {
-        // A task that is blocked could not reach the end of its block, and so the next cut.
-        limitBacklog(hasUnsentDeltas() ? maxBacklogBytes - rows.length() / 2 : Long.MAX_VALUE);
+        limitBacklog(maxBacklogBytes - rows.length() / 2);
       }
     }
     return true;

@@ -19,12 +19,15 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The holder's side of one stream. It follows the owner's deltas, and claims the task at a
  * handover. It outlasts its connection for a while, since the owner may have failed.
  */
 final class Standby implements StandbyState.Listener {
+  private static final Logger LOG = LoggerFactory.getLogger(Standby.class);
   private static final Duration READY_POLL_INTERVAL = Duration.ofMillis(10);
 
   /** The working set comes from the object store, which may be down. */
@@ -175,6 +178,7 @@ final class Standby implements StandbyState.Listener {
             && record.faults().allowsReplay()
             && record.faults().waiver() == RecoveryOverride.NONE;
     if (!hasUsableRecord || !state.tryRebase(record.checkpoint())) {
+      LOG.info("The standby of {} does not fit the ownership record {}", source, record);
       close("it does not fit the ownership record");
       return null;
     }

@@ -45,7 +45,7 @@ public final class Replay {
   private RecoveryOverride waiver = RecoveryOverride.NONE;
   private @Nullable Runnable onStarved;
   private @Nullable Runnable onServing;
-  private boolean isFromStandby;
+  private boolean isSpeculative;
   private boolean hasNewChecksums;
 
   Replay(
@@ -74,12 +74,15 @@ public final class Replay {
    */
   public void startFromStandby(long seriesBase) {
     maxSeriesBase = seriesBase;
-    isFromStandby = true;
   }
 
-  /** Returns whether the task lacks only the last second or two of its log. */
-  boolean isFromStandby() {
-    return isFromStandby;
+  /** A speculative replay runs while the task's owner is only suspected. */
+  public void setSpeculative(boolean isSpeculative) {
+    this.isSpeculative = isSpeculative;
+  }
+
+  boolean isSpeculative() {
+    return isSpeculative;
   }
 
   /** Ends the replay as soon as {@link #finishBefore} can, and then runs {@code onServing}. */

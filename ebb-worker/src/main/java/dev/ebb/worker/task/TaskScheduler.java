@@ -11,21 +11,14 @@ import java.util.stream.Stream;
 
 /**
  * Runs a worker's runnable tasks in turn, and returns to the loop often enough for its I/O. Tasks
- * with a sealed block come first, as the round's commit waits for them. Replays use the time that
- * is left, and every fifth turn while the others leave none. The replay of a promoted standby has
- * the oldest records, so it goes first. If it turns out to be long, it gets every second turn.
+ * with a sealed block come first, as the round's commit waits for them. {@link ReplayPriority}
+ * decides the turns of replays.
  */
 public final class TaskScheduler {
-  private static final int TURNS_PER_REPLAY_TURN = 5;
   private static final long TIME_SLICE_NANOS = Duration.ofMillis(2).toNanos();
 
   /** A block that takes longer than this alternates with the others. */
   private static final long MAX_EXCLUSIVE_NANOS = Duration.ofMillis(25).toNanos();
-
-  /**
-   * Covers the usual lag of a standby, and bounds the delay that one replay adds to other tasks.
-   */
-  private static final long MAX_EXCLUSIVE_REPLAY_NANOS = Duration.ofMillis(400).toNanos();
 
   private final EventLoop loop;
   private final WorkerMetrics metrics;
@@ -39,11 +32,10 @@ public final class TaskScheduler {
   private final LinkedHashSet<TaskExecution> leavingTasks = new LinkedHashSet<>();
   private final LinkedHashSet<TaskExecution> deferredTasks = new LinkedHashSet<>();
   private final HandoverPriority handovers;
+  private final ReplayPriority replayPriority = new ReplayPriority();
   private boolean isDeferringSlowCalls;
   private boolean isScheduled;
   private boolean isMigrationSlice;
-  private long saturatedTurnCount;
-  private long promotedTurnCount;
   private long servingStartNanos;
   private boolean hasCrashed;
   private long busyStartNanos;
@@ -131,6 +123,7 @@ public final class TaskScheduler {
     }
     while (hasRunnableTasks() && nowNanos - deadlineNanos < 0) {
       TaskExecution task = chooseNextTask(nowNanos);
+      boolean isReplay = !task.isServing();
       if (mustDefer(task)) {
         dequeueTask(task);
         deferredTasks.add(task);
@@ -145,6 +138,9 @@ public final class TaskScheduler {
       long turnStartNanos = nowNanos;
       nowNanos = loop.getNanoTime();
       handovers.recordTurn(nowNanos - turnStartNanos);
+      if (isReplay) {
+        replayPriority.recordTurn(turnStartNanos, nowNanos);
+      }
       if (committer.getAsBoolean()) {
         break; // The commit's messages leave only when the loop gets its turn.
       }
@@ -188,17 +184,14 @@ public final class TaskScheduler {
     if (!hasServingTasks) {
       servingStartNanos = nowNanos;
     }
-    if (!replayingTasks.isEmpty()
-        && replayingTasks.getFirst().getTask().getReplay().isFromStandby()
-        && (replayingTasks.getFirst().getExecutionNanos() < MAX_EXCLUSIVE_REPLAY_NANOS
-            || ++promotedTurnCount % 2 == 0)) {
-      return replayingTasks.getFirst();
-    }
-    boolean isSaturated = nowNanos - servingStartNanos > flushInterval.get().toNanos();
-    if (!replayingTasks.isEmpty()
-        && (!hasServingTasks
-            || (isSaturated && ++saturatedTurnCount % TURNS_PER_REPLAY_TURN == 0))) {
-      return replayingTasks.getFirst();
+    if (!replayingTasks.isEmpty()) {
+      TaskExecution replay = replayingTasks.getFirst();
+      boolean isSaturated = nowNanos - servingStartNanos > flushInterval.get().toNanos();
+      if (!hasServingTasks
+          || replayPriority.takeTurn(
+              nowNanos, replay.getTask().getReplay().isSpeculative(), isSaturated)) {
+        return replay;
+      }
     }
     return (urgentTasks.isEmpty() ? otherTasks : urgentTasks).getFirst();
   }
