@@ -17,7 +17,6 @@ import dev.ebb.simulation.Simulation;
 import dev.ebb.worker.topic.ProducerBatch;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,7 +39,7 @@ class PromotedReplayTest {
   private long nextNumber;
 
   @Test
-  void replaysBeforeTheOtherTasksContinue() {
+  void getsAllTurnsOnlyAtFirst() {
     var pipeline = new Pipeline();
     pipeline
         .readFrom("input")
@@ -65,11 +64,10 @@ class PromotedReplayTest {
     workers.getFirst().stop(Machine::kill);
     simulation.runFor(Duration.ofSeconds(5));
 
-    List<Boolean> flagsDuringReplay =
-        replayFlags.subList(replayFlags.indexOf(true), replayFlags.lastIndexOf(true));
-    int replayedCount = Collections.frequency(flagsDuringReplay, true);
-    assertThat(replayedCount).isGreaterThan(10);
-    assertThat(Collections.frequency(flagsDuringReplay, false)).isLessThan(replayedCount / 4);
+    int startIndex = replayFlags.indexOf(true);
+    assertThat(replayFlags.subList(startIndex, startIndex + 100)).containsOnly(true);
+    // A long replay then shares the core.
+    assertThat(replayFlags.subList(startIndex, replayFlags.lastIndexOf(true))).contains(false);
   }
 
   private void recordCall(long number, KeyedContext<Long, Long> context) {
@@ -78,7 +76,7 @@ class PromotedReplayTest {
     if (host.equals(survivorHost)) {
       boolean isReplay = !firstHost.equals(host);
       replayFlags.add(isReplay);
-      cluster.blockRunningWorker(Duration.ofMillis(isReplay ? 2 : 8));
+      cluster.blockRunningWorker(Duration.ofMillis(isReplay ? 3 : 8));
     }
     context.emit(number);
   }
