@@ -173,6 +173,21 @@ class JdbcSinkIT {
         .isInstanceOf(RejectedRecordException.class);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"0.0000001", "1e400", "true", "[1.50, {\"a\": -0}]"})
+  void storesAValueInATextColumnAsItWasWritten(String json) throws Exception {
+    String padding = " ".repeat(40_000); // Exceeds the parser's buffer.
+    writeValues("{\"truckId\":1," + padding + "\"order\":" + json + "}");
+
+    assertThat(database.executeSql(ROWS)).containsExactly("1 " + json + " null");
+  }
+
+  @Test
+  void rejectsAnUnpairedSurrogate() {
+    assertThatThrownBy(() -> writeValues("{\"truckId\": 1, \"order\": \"\\ud800\"}"))
+        .isInstanceOf(RejectedRecordException.class);
+  }
+
   @Test
   void refusesAWriterThatAnotherHasOvertaken() throws Exception {
     writeValues("{\"truckId\": 1, \"order\": \"new\"}");

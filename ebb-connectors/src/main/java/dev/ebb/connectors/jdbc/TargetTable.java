@@ -4,21 +4,26 @@ import dev.ebb.api.Message;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.sink.RejectedRecordException;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import tools.jackson.core.JacksonException;
-import tools.jackson.databind.DeserializationFeature;
-import tools.jackson.databind.JsonNode;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
+import tools.jackson.databind.util.RawValue;
 
 /**
  * Turns records into statements. Their SQL has only names and types from the database's catalog. A
@@ -27,8 +32,7 @@ import tools.jackson.databind.node.ObjectNode;
  * @param sqlName qualified and quoted as SQL needs it
  */
 record TargetTable(String sqlName, List<Column> columns) {
-  private static final JsonMapper MAPPER =
-      JsonMapper.builder().enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS).build();
+  private static final JsonMapper MAPPER = JsonMapper.shared();
 
   private static final String DESCRIBE =
       """
@@ -93,7 +97,8 @@ record TargetTable(String sqlName, List<Column> columns) {
         createChange(
             /* isDeletion= */ true,
             keyColumns.size() == 1
-                ? MAPPER.createObjectNode().put(keyColumns.getFirst().name, key.decodeUtf8())
+                ? Map.of(
+                    keyColumns.getFirst().name, MAPPER.writeValueAsString(decodeText(key, "key")))
                 : parseObject(key, "key"));
     if (!Set.copyOf(deletion.shape.columns).equals(Set.copyOf(keyColumns))) {
       throw new RejectedRecordException(
@@ -146,15 +151,16 @@ record TargetTable(String sqlName, List<Column> columns) {
                 : "UPDATE SET " + joinColumns(updated, "%1$s = EXCLUDED.%1$s", ", "));
   }
 
-  private Change createChange(boolean isDeletion, ObjectNode fields)
+  private Change createChange(boolean isDeletion, Map<String, String> fields)
       throws RejectedRecordException {
     var named = new ArrayList<Column>();
     ObjectNode row = MAPPER.createObjectNode();
-    for (Map.Entry<String, JsonNode> field : fields.properties()) {
+    for (Map.Entry<String, String> field : fields.entrySet()) {
       Column column = findColumn(field.getKey());
-      if (row.replace(column.name, field.getValue()) != null) {
+      if (row.has(column.name)) {
         throw new RejectedRecordException("two fields match the column '" + column.name + "'");
       }
+      row.putRawValue(column.name, new RawValue(field.getValue()));
       named.add(column);
     }
     return new Change(new Shape(isDeletion, named), MAPPER.writeValueAsString(row));
@@ -184,12 +190,33 @@ record TargetTable(String sqlName, List<Column> columns) {
     return columns.stream().filter(Column::isKey).toList();
   }
 
-  private static ObjectNode parseObject(Bytes json, String partName)
-      throws RejectedRecordException {
+  private static String decodeText(Bytes bytes, String partName) throws RejectedRecordException {
     try {
-      if (MAPPER.readTree(json.array(), json.offset(), json.length()) instanceof ObjectNode object
-          && !object.isEmpty()) {
-        return object;
+      return StandardCharsets.UTF_8
+          .newDecoder()
+          .decode(ByteBuffer.wrap(bytes.array(), bytes.offset(), bytes.length()))
+          .toString();
+    } catch (CharacterCodingException _) {
+      throw new RejectedRecordException("the " + partName + " is not UTF-8");
+    }
+  }
+
+  /** Returns each field's JSON as it was written, so that only the server converts it. */
+  private static Map<String, String> parseObject(Bytes json, String partName)
+      throws RejectedRecordException {
+    String text = decodeText(json, partName);
+    var fields = new LinkedHashMap<String, String>();
+    try (JsonParser parser = MAPPER.createParser(text)) {
+      if (parser.nextToken() == JsonToken.START_OBJECT) {
+        for (String name = parser.nextName(); name != null; name = parser.nextName()) {
+          parser.nextToken();
+          int start = (int) parser.currentTokenLocation().getCharOffset();
+          parser.skipChildren().finishToken();
+          fields.put(name, text.substring(start, (int) parser.currentLocation().getCharOffset()));
+        }
+      }
+      if (!fields.isEmpty() && parser.nextToken() == null) {
+        return fields;
       }
     } catch (JacksonException _) {
       // Its message quotes the record, which those who read the status may not be allowed to see.

@@ -7,8 +7,10 @@ import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.worker.topic.FetchResult;
 import dev.ebb.worker.topic.OutputReader;
 import dev.ebb.worker.topic.TopicService.TopicDescriptor;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -16,7 +18,10 @@ import java.util.stream.LongStream;
 
 /** An output topic that every worker can read, as replaced owners can. */
 final class FakeOutputs {
-  static final TopicDescriptor TOPIC = new TopicDescriptor(FakeCoordinators.TOPIC, false, 4);
+  static final TopicDescriptor TOPIC = new TopicDescriptor(FakeCoordinators.TOPIC, false, 64);
+
+  /** The {@code maxBytes} of each partition's latest read. */
+  final Map<Integer, Integer> readLimits = new HashMap<>();
 
   final long[] startOffsets = new long[TOPIC.partitionCount()];
   private final long[] endOffsets = new long[TOPIC.partitionCount()];
@@ -44,6 +49,7 @@ final class FakeOutputs {
           long offset,
           int maxBytes,
           Consumer<FetchResult> callback) {
+        readLimits.put(partition, maxBytes);
         long baseOffset = Math.max(offset, startOffsets[partition]);
         List<Message> messages =
             LongStream.range(baseOffset, endOffsets[partition])

@@ -28,6 +28,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -104,6 +105,19 @@ class SinkLaneTest {
       assertThat(coordinators.readCursors().get(partition).offset())
           .isEqualTo(outputs.listValues(partition).size());
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 1048576", "64, 131072"})
+  void boundsTheBytesThatItReadsAtOnce(int partitionCount, int expectedBytes) {
+    startSink(Kind.NONE, false, List.of());
+    Set<Integer> partitions =
+        IntStream.range(0, partitionCount).boxed().collect(Collectors.toSet());
+    startWorker().assignPartitions(partitions);
+    partitions.forEach(partition -> outputs.appendRecords(partition, 1));
+    simulation.runFor(SETTLING_TIME);
+
+    assertThat(outputs.readLimits.values()).hasSize(partitionCount).containsOnly(expectedBytes);
   }
 
   @ParameterizedTest
