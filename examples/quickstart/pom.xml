@@ -6,9 +6,7 @@
   <version>1.0</version>
 
   <properties>
-    <!-- The unpacked release archive. Set it to an absolute path when you move this project. -->
-    <ebb.home>${project.basedir}/../..</ebb.home>
-    <ebb.version>0.1.0-SNAPSHOT</ebb.version>
+    <ebb.version>0.4.0</ebb.version>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- A cluster knows its pipeline by the jar's hash, so a rebuild must give the same bytes. -->
@@ -16,27 +14,24 @@
   </properties>
 
   <dependencies>
+    <!-- The cluster has the API, the JSON formats and Jackson. -->
     <dependency>
       <groupId>dev.ebb</groupId>
       <artifactId>ebb-api</artifactId>
       <version>${ebb.version}</version>
-      <scope>system</scope>
-      <systemPath>${ebb.home}/lib/ebb-api.jar</systemPath>
+      <scope>provided</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.ebb</groupId>
+      <artifactId>ebb-json</artifactId>
+      <version>${ebb.version}</version>
+      <scope>provided</scope>
     </dependency>
     <dependency>
       <groupId>dev.ebb</groupId>
       <artifactId>ebb-testkit</artifactId>
       <version>${ebb.version}</version>
-      <scope>system</scope>
-      <systemPath>${ebb.home}/lib/ebb-testkit.jar</systemPath>
-    </dependency>
-    <!-- The engine, whose operators the test driver runs. It also has ebb-json and Jackson. -->
-    <dependency>
-      <groupId>dev.ebb</groupId>
-      <artifactId>ebb</artifactId>
-      <version>${ebb.version}</version>
-      <scope>system</scope>
-      <systemPath>${ebb.home}/lib/ebb.jar</systemPath>
+      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>org.junit.jupiter</groupId>
