@@ -21,13 +21,16 @@ import { createMigrationSummary, createPlanSummary } from "./summaries.js";
 const REFRESH_INTERVAL_MS = 2000;
 const HEALTH_CLASSES = { healthy: "good", stopped: "bad", failure: "bad", "sink blocked": "bad", "connector failed": "bad" };
 
+/** The error of a stopped task has a stack, which `ebb status` prints whole. */
+const removeEngineFrames = (text) => text.replace(/\n\s*at (dev\.ebb\.(api|cluster|runtime|worker)|java|jdk)\.[^\n]*?\)/g, "");
+
 /** The function that creates each element's children from the overview, by the element's id. */
 const PANELS = {
   "pipeline-name": (overview) => [overview.pipeline_name],
   leader: ({ status }) => [
     `${status.tasks.total} tasks, ${status.tasks.with_standby} with a standby · state ${formatTotal(status, status.state_bytes, formatBytes)} · node-${status.leader_id} leads`,
   ],
-  waits: ({ status, period }) => [...status.waits, period.error].filter(Boolean).map((wait) => createElement("li", {}, wait)),
+  waits: ({ status, period }) => [...status.waits, period.error].filter(Boolean).map((wait) => createElement("li", {}, removeEngineFrames(wait))),
   input: createInputPanel,
   latency: createLatencyPanel,
   cores: createCoresPanel,

@@ -179,6 +179,7 @@ final class Monitor {
     storeProblem = objectStore.pollProblem().orElse(null);
     problems.listNodesWithHungDisks().forEach(lateWindows::addHungWrite);
     events.recordProgress(isConnected, this::areAllTasksRunning);
+    lateWindows.addAdmissionLag(diagnostician.computeAdmissionLagP99Ms(loop.getWallTimeMs()));
     lateWindows
         .advanceTime(loop.getWallTimeMs())
         .ifPresent(window -> timeline.addEvent(Event.LATE, window.describeDiagnosis()));

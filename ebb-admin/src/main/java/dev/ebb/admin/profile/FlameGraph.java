@@ -15,7 +15,7 @@ final class FlameGraph {
   private static final int WIDTH = 1400;
   private static final int ROW_HEIGHT = 20;
   private static final double CHARACTER_WIDTH = 7.3;
-  private static final double MIN_BOX_WIDTH = 1;
+  private static final double MIN_BOX_WIDTH = 5;
   private static final List<String> OWN_COLORS =
       List.of("#f6b26b", "#f9cb9c", "#f4a582", "#fdd17a");
   private static final String LIBRARY_COLOR = "#cfd8e3";

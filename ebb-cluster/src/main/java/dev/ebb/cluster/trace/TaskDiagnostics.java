@@ -9,7 +9,7 @@ import java.util.List;
  * @param oldestInputAgeMs the time so far of the oldest traced input whose outputs have not left,
  *     including its waits in the producer and in earlier chains
  * @param isThrottling whether it has delayed or refused a producer since the previous report
- * @param hotKeys those of the latest complete sampling window
+ * @param hotKeys those of the latest sampling window
  */
 public record TaskDiagnostics(
     TaskId task, long oldestInputAgeMs, boolean isThrottling, List<KeyLoad> hotKeys) {

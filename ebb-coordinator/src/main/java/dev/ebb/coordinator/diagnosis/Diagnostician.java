@@ -18,7 +18,6 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -51,9 +50,12 @@ public final class Diagnostician {
     long intervalMs = report.intervalNanos() / 1_000_000;
     for (TaskReport task : report.tasks()) {
       if (task.phase() != TaskReport.Phase.RECOVERING) {
-        progressByTask
-            .computeIfAbsent(task.task(), _ -> new InputProgress(nowMs - intervalMs))
-            .addReport(task, intervalMs, throttlingTasks.contains(task.task()), nowMs);
+        InputProgress progress =
+            progressByTask.computeIfAbsent(task.task(), _ -> new InputProgress(nowMs - intervalMs));
+        if (!throttlingTasks.isEmpty()) {
+          progress.suspectThrottling(nowMs);
+        }
+        progress.addReport(task, intervalMs, throttlingTasks.contains(task.task()), nowMs);
       }
     }
   }
@@ -73,6 +75,21 @@ public final class Diagnostician {
     return progressByTask.values().stream()
         .mapToDouble(progress -> progress.estimateOfferedRate(nowMs))
         .sum();
+  }
+
+  /**
+   * Returns the p99 of the time that the offered records have waited for their admission so far.
+   */
+  public long computeAdmissionLagP99Ms(long nowMs) {
+    List<WorkerReport.LatencyCount> lags =
+        progressByTask.values().stream()
+            .map(
+                progress ->
+                    new WorkerReport.LatencyCount(
+                        Math.clamp(progress.getLagMs(nowMs), 0, Integer.MAX_VALUE),
+                        Math.round(progress.estimateOfferedRate(nowMs))))
+            .toList();
+    return Objects.requireNonNullElse(WorkerReport.LatencyCount.computeQuantileMs(lags, 0.99), 0);
   }
 
   /** Returns the oldest record that is known to wait, if its age exceeds the latency limit. */
@@ -165,12 +182,8 @@ public final class Diagnostician {
 
   /** Omits the key, since every reader of the status gets this text. */
   private static String describeLimit(HotKey key) {
-    return String.format(
-        Locale.ROOT,
-        "one key of %s saturates a core of node-%d at %,.0f records/s; more workers cannot help",
-        key.task(),
-        key.node(),
-        key.rate());
+    return "one key of %s saturates a core of node-%d, so more workers cannot help"
+        .formatted(key.task(), key.node());
   }
 
   private static List<DeadLetterGroup> listDeadLetterGroups(Counters counters) {

@@ -25,6 +25,7 @@ final class InputProgress {
   private long admittedUntilMs;
 
   private long reportTimeMs;
+  private long admissionTimeMs;
   private long throttlingEndMs;
   private long redirectEndMs;
   private boolean hasSteadyInput;
@@ -52,6 +53,7 @@ final class InputProgress {
     boolean isHeldBack = nowMs < throttlingEndMs || nowMs < redirectEndMs;
     long previousMs = admittedUntilMs;
     if (recordCount > 0) {
+      admissionTimeMs = nowMs;
       long timestampMs = report.ingressTimestampMs();
       boolean isCreationTime = timestampMs >= previousMs - TIMESTAMP_TOLERANCE_MS;
       boolean isCatchingUp = getLagMs(reportTimeMs) > 0 && timestampMs - previousMs > elapsedMs;
@@ -82,6 +84,13 @@ final class InputProgress {
   void awaitRedirect(long nowMs) {
     if (isSource && hasSteadyInput) {
       redirectEndMs = nowMs + REDIRECT_TIMEOUT_MS;
+    }
+  }
+
+  /** Reports that its worker throttles a producer, whose connection may also serve this task. */
+  void suspectThrottling(long nowMs) {
+    if (isSource && hasSteadyInput && nowMs - admissionTimeMs < REDIRECT_TIMEOUT_MS) {
+      throttlingEndMs = nowMs + THROTTLING_TIMEOUT_MS;
     }
   }
 

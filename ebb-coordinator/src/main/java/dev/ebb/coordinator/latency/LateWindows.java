@@ -46,6 +46,7 @@ public final class LateWindows {
   private final Map<NodeId, WorkerReport> latestReports = new HashMap<>();
 
   private long windowIndex;
+  private long admissionLagMs;
   private @Nullable NodeId failedNode;
   private @Nullable NodeId failedReplica;
   private long failureWindowIndex;
@@ -78,6 +79,11 @@ public final class LateWindows {
     failureWindowIndex = windowIndex;
   }
 
+  /** Reports how long records have waited outside the workers, where no trace follows them. */
+  public void addAdmissionLag(long p99Ms) {
+    admissionLagMs = Math.max(admissionLagMs, p99Ms);
+  }
+
   /** Reports that a write of {@code node} has been in progress for the whole last second. */
   public void addHungWrite(NodeId node) {
     getStalls(node).addHungWrite();
@@ -107,10 +113,17 @@ public final class LateWindows {
     Optional<LateWindow> window = diagnoseWindow();
     window.ifPresent(this::retainWindow);
     windowIndex = nowMs / WINDOW_MS;
-    if (windowIndex > failureWindowIndex + 1) {
+    // Producers may wait for a failed node for several windows.
+    boolean awaitsFailedNode =
+        admissionLagMs > 0
+            && window
+                .filter(late -> late.longestWait().equals(WaitKind.PRODUCER.getLabel()))
+                .isPresent();
+    if (windowIndex > failureWindowIndex + 1 && !awaitsFailedNode) {
       failedNode = null;
       failedReplica = null;
     }
+    admissionLagMs = 0;
     outputCountsByLatency.clear();
     traces.clear();
     stallsByNode.clear();
@@ -141,11 +154,27 @@ public final class LateWindows {
   private Optional<LateWindow> diagnoseWindow() {
     long internalP99Ms = computeInternalP99Ms();
     long tracedP99Ms = computeTracedP99Ms(traces.stream());
-    long p99Ms = Math.max(internalP99Ms, tracedP99Ms);
+    long p99Ms = Math.max(Math.max(internalP99Ms, tracedP99Ms), admissionLagMs);
     if (p99Ms <= limitMs) {
       return Optional.empty();
     }
-    if (tracedP99Ms <= limitMs && 2 * tracedP99Ms < p99Ms) {
+    boolean isUnadmitted = admissionLagMs > 2 * Math.max(internalP99Ms, tracedP99Ms);
+    if (isUnadmitted && failedNode != null) {
+      String wait = WaitKind.PRODUCER.getLabel();
+      return Optional.of(
+          new LateWindow(
+              (windowIndex + 1) * WINDOW_MS,
+              p99Ms,
+              wait,
+              failedNode.value(),
+              "failover",
+              Map.of(wait, p99Ms),
+              Map.of()));
+    }
+    if (stallsByNode.isEmpty()) {
+      return Optional.empty(); // No worker has reported, so there is no node to name.
+    }
+    if (isUnadmitted || (tracedP99Ms <= limitMs && 2 * tracedP99Ms < p99Ms)) {
       return Optional.of(diagnoseWithoutTraces(p99Ms));
     }
     var waits =

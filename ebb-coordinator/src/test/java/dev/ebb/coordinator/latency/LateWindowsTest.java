@@ -29,6 +29,20 @@ class LateWindowsTest {
   }
 
   @Test
+  void blamesAFailedNodeForAsLongAsProducersWaitForIt() {
+    var failover = new LateWindows(Duration.ofMillis(300), 0);
+    failover.addFailure(FAULTY);
+    for (long nowMs = 10_000; nowMs <= 30_000; nowMs += 10_000) {
+      failover.addAdmissionLag(nowMs);
+      failover.advanceTime(nowMs);
+    }
+
+    assertThat(failover.listWindows())
+        .map(window -> window.latencyP99Ms() + " " + window.cause())
+        .containsExactly("10000 failover", "20000 failover", "30000 failover");
+  }
+
+  @Test
   void ignoresAWindowWithLessThanOnePercentOfLateOutputs() {
     reportTrace(5, new Span(WaitKind.QUEUE, FAULTY, FAULTY, 5000));
 

@@ -407,7 +407,9 @@ public final class Task {
     long executionNanos = execution.getExecutionNanos();
     tracer.addKeySamples(callGuard.getKeySamples(), binding::describeKey);
     tracer.publishMeasurements(
-        executionNanos - reportedExecutionNanos, ingress.takeThrottlingFlag());
+        executionNanos - reportedExecutionNanos,
+        ingress.takeThrottlingFlag(),
+        isRunning() ? inbox.peekUnprocessed() : null);
     var report =
         new TaskReport(
             id,

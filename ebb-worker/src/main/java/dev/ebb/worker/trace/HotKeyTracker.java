@@ -28,6 +28,7 @@ final class HotKeyTracker {
   private final Map<String, Totals> totalsByKey = new HashMap<>();
   private List<TaskDiagnostics.KeyLoad> hotKeys = List.of();
   private int timeSampleCount;
+  private boolean isFirstWindow = true;
   private long startNanos;
   private long executionNanos;
 
@@ -49,8 +50,13 @@ final class HotKeyTracker {
   /** Adds the task's execution since the previous call, and returns the latest window's keys. */
   List<TaskDiagnostics.KeyLoad> advanceTime(long nowNanos, long addedExecutionNanos) {
     executionNanos += addedExecutionNanos;
-    if (nowNanos - startNanos >= WINDOW_NANOS) {
-      hotKeys = selectKeys((nowNanos - startNanos) / 1e9);
+    boolean isComplete = nowNanos - startNanos >= WINDOW_NANOS;
+    // A hot task often moves, and its keys must not then disappear for a whole window.
+    if (isComplete || isFirstWindow) {
+      hotKeys = selectKeys(Math.max(1, (nowNanos - startNanos) / 1e9));
+    }
+    if (isComplete) {
+      isFirstWindow = false;
       totalsByKey.clear();
       timeSampleCount = 0;
       executionNanos = 0;

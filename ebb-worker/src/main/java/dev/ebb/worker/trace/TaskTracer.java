@@ -7,6 +7,7 @@ import dev.ebb.cluster.trace.TaskDiagnostics;
 import dev.ebb.cluster.trace.Trace;
 import dev.ebb.cluster.trace.WaitKind;
 import dev.ebb.runtime.operator.KeySamples;
+import dev.ebb.worker.format.Block;
 import dev.ebb.worker.format.Input;
 import dev.ebb.worker.topic.TimestampRange;
 import java.util.ArrayDeque;
@@ -148,17 +149,26 @@ public final class TaskTracer {
         key -> Optional.ofNullable(formatter.apply(key)).ifPresent(hotKeys::addTimeSample));
   }
 
-  /** Adds what the task has measured since the last call to the worker's next report. */
-  public void publishMeasurements(long addedExecutionNanos, boolean isThrottling) {
+  /**
+   * Adds what the task has measured since the last call to the worker's next report.
+   *
+   * @param nextBlock the oldest unprocessed one, which has no trace if an earlier owner admitted it
+   */
+  public void publishMeasurements(
+      long addedExecutionNanos, boolean isThrottling, @Nullable Block nextBlock) {
     List<TaskDiagnostics.KeyLoad> keys =
         hotKeys.advanceTime(loop.getNanoTime(), addedExecutionNanos);
-    long ageMs = computeOldestInputAgeMs();
+    long ageMs = Math.max(computeOldestInputAgeMs(), computeAgeMs(nextBlock));
     if (isThrottling || ageMs >= MIN_REPORTED_AGE_MS || !keys.isEmpty()) {
       tracer.addDiagnostics(new TaskDiagnostics(task, ageMs, isThrottling, keys));
     }
     tracer.addTaskTimes(task.chain(), stageNanos, updateStateReadMs() - reportedStateReadMs);
     reportedStateReadMs = stateReadMs;
     stageNanos.clear();
+  }
+
+  private long computeAgeMs(@Nullable Block block) {
+    return block == null || block.countRecords() == 0 ? 0 : loop.getWallTimeMs() - block.timeMs();
   }
 
   private long computeOldestInputAgeMs() {
