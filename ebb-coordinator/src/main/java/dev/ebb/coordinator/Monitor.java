@@ -122,7 +122,9 @@ final class Monitor {
     for (Member member : changes.members()) {
       startingNodes.remove(member.getNodeId());
       if (member.status() == Member.Status.FENCED) {
-        diagnostician.removeWorker(member.getNodeId(), loop.getWallTimeMs());
+        diagnostician.removeWorker(member.getNodeId());
+      } else {
+        diagnostician.addJoin(member.getNodeId());
       }
     }
     for (Command command : commands) {
@@ -138,6 +140,7 @@ final class Monitor {
   }
 
   private void recordFailure(Incarnation failed) {
+    diagnostician.addFailure(failed.node(), loop.getWallTimeMs());
     if (state.getOwnerships().getRecords().stream().anyMatch(task -> failed.equals(task.owner()))) {
       lateWindows.addFailure(failed.node());
     } else {

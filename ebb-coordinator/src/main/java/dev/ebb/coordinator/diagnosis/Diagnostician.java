@@ -36,6 +36,9 @@ public final class Diagnostician {
   private final Map<NodeId, RecentReports> reportsByNode = new TreeMap<>();
   private final Map<TaskId, InputProgress> progressByTask = new TreeMap<>();
 
+  /** Until when producers may wait for each failed node. */
+  private final Map<NodeId, Long> failureEndsMs = new TreeMap<>();
+
   public Diagnostician(Duration latencyLimit) {
     latencyLimitMs = latencyLimit.toMillis();
   }
@@ -47,28 +50,31 @@ public final class Diagnostician {
             .filter(TaskDiagnostics::isThrottling)
             .map(TaskDiagnostics::task)
             .collect(Collectors.toSet());
-    long intervalMs = report.intervalNanos() / 1_000_000;
+    failureEndsMs.values().removeIf(endMs -> endMs <= nowMs);
+    boolean mayBlockProducers = !throttlingTasks.isEmpty() || !failureEndsMs.isEmpty();
     for (TaskReport task : report.tasks()) {
       if (task.phase() != TaskReport.Phase.RECOVERING) {
-        InputProgress progress =
-            progressByTask.computeIfAbsent(task.task(), _ -> new InputProgress(nowMs - intervalMs));
-        if (!throttlingTasks.isEmpty()) {
-          progress.suspectThrottling(nowMs);
-        }
-        progress.addReport(task, intervalMs, throttlingTasks.contains(task.task()), nowMs);
+        progressByTask
+            .computeIfAbsent(
+                task.task(), _ -> new InputProgress(nowMs - report.intervalNanos() / 1_000_000))
+            .addReport(task, throttlingTasks.contains(task.task()), mayBlockProducers, nowMs);
       }
     }
   }
 
-  /** Discards the reports of a fenced worker, whose tasks' producers may still wait for it. */
-  public void removeWorker(NodeId node, long nowMs) {
-    RecentReports reports = reportsByNode.remove(node);
-    if (reports != null) {
-      reports.getLatest().tasks().stream()
-          .map(task -> progressByTask.get(task.task()))
-          .filter(Objects::nonNull)
-          .forEach(progress -> progress.awaitRedirect(nowMs));
-    }
+  /** Reports that {@code node} has failed, which its clients may notice only at their timeout. */
+  public void addFailure(NodeId node, long nowMs) {
+    failureEndsMs.put(node, nowMs + InputProgress.PRODUCER_TIMEOUT_MS);
+  }
+
+  /** Reports that a node has joined, so that it answers its clients again. */
+  public void addJoin(NodeId node) {
+    failureEndsMs.remove(node);
+  }
+
+  /** Discards the reports of a fenced worker. */
+  public void removeWorker(NodeId node) {
+    reportsByNode.remove(node);
   }
 
   public double estimateOfferedRate(long nowMs) {

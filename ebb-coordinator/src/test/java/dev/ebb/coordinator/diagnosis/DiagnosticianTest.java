@@ -58,6 +58,7 @@ class DiagnosticianTest {
   void countsTheWaitForAPausedWorkerUntilItsProducersReachTheNextOwner() {
     addSteadyInput();
     nowMs += 3000;
+    diagnostician.addFailure(new NodeId(2), nowMs);
     assertThat(diagnose(false).delayMs()).isEqualTo(3000);
 
     for (int second = 0; second < 17; second++) {
@@ -71,14 +72,19 @@ class DiagnosticianTest {
   }
 
   @Test
-  void countsTheWaitOfProducersAfterAFailoverBetweenTwoReports() {
+  void countsTheWaitOfAProducerThatAnotherNodesFailureBlocksLater() {
     addSteadyInput();
-    diagnostician.removeWorker(new NodeId(1), nowMs + 500);
+    diagnostician.addFailure(new NodeId(2), nowMs);
+    addSteadyInput();
     for (int second = 0; second < 20; second++) {
       addReport(0, 0);
     }
 
     assertThat(diagnose(false).delayMs()).isEqualTo(20_000);
+
+    nowMs += 25_000;
+    addReport(0, 0);
+    assertThat(diagnose(false).delayMs()).isNull();
   }
 
   @Test

@@ -90,6 +90,9 @@ final class HotKeyTracker {
                 timeShare * executionNanos / 1e9 / seconds));
       }
     }
+    if (candidates.size() <= 1) {
+      return candidates;
+    }
     return Stream.concat(
             selectHighest(candidates, TaskDiagnostics.KeyLoad::cores),
             selectHighest(candidates, TaskDiagnostics.KeyLoad::rate))

@@ -3,6 +3,7 @@ package dev.ebb.worker.trace;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ebb.worker.topic.TimestampRange;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -10,6 +11,18 @@ class ProducerDelaysTest {
   private static final long PRODUCER_ID = 7;
 
   private final ProducerDelays delays = new ProducerDelays();
+
+  @Test
+  void countsALongBatchOnlyFromAProducerWhoseBatchesWereShort() {
+    for (long timeMs = 0; timeMs < 3000; timeMs += 100) {
+      delays.estimateWaitMs(1, timeMs, new TimestampRange(timeMs - 100, timeMs), 0);
+      delays.estimateWaitMs(2, timeMs, new TimestampRange(timeMs - 9000, timeMs), 0);
+    }
+    var afterPause = new TimestampRange(3000, 23_000);
+
+    assertThat(delays.estimateWaitMs(1, 23_000, afterPause, 0)).isEqualTo(20_000);
+    assertThat(delays.estimateWaitMs(2, 23_000, afterPause, 0)).isZero();
+  }
 
   /** The producer's clock is 400 ms behind, and its second batch arrives 20 ms after it ended. */
   @ParameterizedTest
