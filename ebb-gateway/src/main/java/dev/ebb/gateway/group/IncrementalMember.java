@@ -188,7 +188,7 @@ record IncrementalMember(
   private static List<TopicPartition> sortPartitions(Collection<TopicPartition> partitions) {
     return partitions.stream()
         .sorted(
-            Comparator.comparing(TopicPartition::topic).thenComparing(TopicPartition::partition))
+            Comparator.comparing(TopicPartition::topic).thenComparingInt(TopicPartition::partition))
         .toList();
   }
 }
