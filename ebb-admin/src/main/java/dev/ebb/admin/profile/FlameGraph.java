@@ -13,6 +13,7 @@ import javax.xml.stream.XMLStreamWriter;
 /** Draws stacks as SVG, with callers above their callees. It uses no script and no style sheet. */
 final class FlameGraph {
   private static final int WIDTH = 1400;
+  private static final int MAX_LIBRARY_DEPTH = 6;
   private static final int ROW_HEIGHT = 20;
   private static final double CHARACTER_WIDTH = 7.3;
   private static final double MIN_BOX_WIDTH = 5;
@@ -39,7 +40,11 @@ final class FlameGraph {
     for (StackSample sample : samples) {
       root.nanos += sample.nanos();
       Node node = root;
-      for (StackSample.Frame frame : sample.frames()) {
+      int endIndex =
+          sample.frames().stream().map(StackSample.Frame::isOwn).toList().lastIndexOf(true)
+              + 1
+              + MAX_LIBRARY_DEPTH;
+      for (StackSample.Frame frame : sample.frames().stream().limit(endIndex).toList()) {
         node = node.callees.computeIfAbsent(frame.method(), _ -> new Node(frame));
         node.nanos += sample.nanos();
       }

@@ -1,6 +1,7 @@
 package dev.ebb.admin.profile;
 
 import java.io.IOException;
+import java.lang.reflect.AccessFlag;
 import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -71,7 +72,9 @@ final class Profiler {
         ? List.of()
         : event.getStackTrace().getFrames().reversed().stream()
             .map(RecordedFrame::getMethod)
-            .filter(method -> !method.isHidden())
+            .filter(
+                method ->
+                    !method.isHidden() && (method.getModifiers() & AccessFlag.BRIDGE.mask()) == 0)
             .dropWhile(method -> !isOwn(method))
             .map(
                 method ->

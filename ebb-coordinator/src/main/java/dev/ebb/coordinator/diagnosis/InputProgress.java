@@ -14,7 +14,7 @@ final class InputProgress {
   private static final long REPORT_TIMEOUT_MS = 2000;
 
   /** A refused producer retries within this time. */
-  private static final long THROTTLING_TIMEOUT_MS = 3000;
+  private static final long THROTTLING_TIMEOUT_MS = 1500;
 
   /** Timestamps that go back further are not times of creation. */
   private static final long TIMESTAMP_TOLERANCE_MS = 2000;
