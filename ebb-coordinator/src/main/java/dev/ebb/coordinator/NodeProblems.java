@@ -13,7 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 
-/** What the nodes report about their disks and the object store. */
+/** What the nodes report about their disks, the object store and their connection limits. */
 final class NodeProblems {
   private static final Duration REPORT_LIFETIME = Duration.ofSeconds(3);
 
@@ -23,6 +23,7 @@ final class NodeProblems {
   private final Membership membership;
   private final Map<NodeId, Report> diskReports = new TreeMap<>();
   private final Map<NodeId, Report> storeReports = new TreeMap<>();
+  private final Map<NodeId, Report> connectionReports = new TreeMap<>();
 
   NodeProblems(EventLoop loop, Membership membership) {
     this.loop = loop;
@@ -34,6 +35,7 @@ final class NodeProblems {
         switch (problem.resource()) {
           case DISK -> diskReports;
           case OBJECT_STORE -> storeReports;
+          case CLIENT_CONNECTIONS -> connectionReports;
         };
     reports.put(source.node(), new Report(source, problem.description(), loop.getNanoTime()));
   }
@@ -41,6 +43,7 @@ final class NodeProblems {
   /** Forgets the problems that are no longer reported. Call it often. */
   void removeExpiredReports() {
     storeReports.values().removeIf(this::isExpired);
+    connectionReports.values().removeIf(this::isExpired);
     diskReports.values().removeIf(report -> isExpired(report) && !isAwaited(report.source));
   }
 
@@ -57,22 +60,25 @@ final class NodeProblems {
         .map(Report::description);
   }
 
-  /** Returns one entry per disk, and one for the object store, which all nodes share. */
+  /**
+   * Returns one entry per disk, and one for each other resource, which many nodes lack together.
+   */
   List<String> describeWaits() {
     var waits = new ArrayList<String>();
-    storeReports.values().stream()
-        .findFirst()
-        .map(
-            report ->
-                "%s waits for the object store%s: %s"
-                    .formatted(
-                        report.source.node(),
-                        storeReports.size() > 1 ? " (" + storeReports.size() + " nodes do)" : "",
-                        report.description))
-        .ifPresent(waits::add);
+    describeFirst(storeReports, "waits for the object store").ifPresent(waits::add);
+    describeFirst(connectionReports, "refuses Kafka clients").ifPresent(waits::add);
     diskReports.forEach(
         (node, report) -> waits.add(node + " waits for its disk: " + report.description));
     return waits;
+  }
+
+  private static Optional<String> describeFirst(Map<NodeId, Report> reports, String problem) {
+    String count = reports.size() > 1 ? " (" + reports.size() + " nodes do)" : "";
+    return reports.values().stream()
+        .findFirst()
+        .map(
+            report ->
+                "%s %s%s: %s".formatted(report.source.node(), problem, count, report.description));
   }
 
   /** A node leaves the cluster while its disk hangs, and can then repeat no report. */

@@ -6,7 +6,6 @@ import java.time.Duration;
 public final class Limits {
   private static final int MIB = 1024 * 1024;
 
-  public static final int MAX_CONNECTIONS = 4096;
   public static final int MAX_PRODUCE_REQUEST_BYTES = 16 * MIB;
   public static final int MAX_OTHER_REQUEST_BYTES = MIB;
   public static final int MAX_REQUEST_HEADER_BYTES = 64 * 1024;
@@ -21,6 +20,7 @@ public final class Limits {
   public static final int MAX_HEADERS_PER_BATCH = 250_000;
 
   public static final int MAX_FETCH_BYTES = 4 * MIB;
+  public static final int MAX_FETCH_SESSION_PARTITIONS = 100_000;
   public static final Duration MAX_FETCH_WAIT = Duration.ofSeconds(30);
 
   public static final int MAX_REQUESTS_IN_FLIGHT_PER_CONNECTION = 16;

@@ -142,7 +142,8 @@ public sealed interface ControlMessage {
     /** What a node can wait for. */
     public enum Resource {
       DISK,
-      OBJECT_STORE
+      OBJECT_STORE,
+      CLIENT_CONNECTIONS
     }
   }
 

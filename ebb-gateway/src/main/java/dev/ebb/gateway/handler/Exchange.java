@@ -32,6 +32,9 @@ public interface Exchange {
   /** Returns false once the connection has closed. A handler then starts no further work. */
   boolean isOpen();
 
+  /** Adds an action that runs when the connection closes. It must be open. */
+  void whenClosed(Runnable action);
+
   /** Starts no further request of this connection for {@code duration}. */
   void suspendReads(Duration duration);
 

@@ -28,17 +28,17 @@ final class ForeignOffsets {
   }
 
   /** Takes a fetch at a foreign offset, and returns whether the client should retry it. */
-  boolean allowsRetry(Exchange exchange) {
-    Long deadlineNanos = deadlinesNanos.get(exchange.getConnectionId());
+  boolean allowsRetry(long connectionId, String client) {
+    Long deadlineNanos = deadlinesNanos.get(connectionId);
     if (deadlineNanos != null) {
       return loop.getNanoTime() - deadlineNanos < 0;
     }
     LOG.warn(
         "{} fetches at an offset from before a restore with another shard count. It gets"
             + " POLICY_VIOLATION in {} s, unless it seeks or rejoins its group",
-        exchange.describeClient(),
+        client,
         GRACE_PERIOD.toSeconds());
-    deadlinesNanos.put(exchange.getConnectionId(), loop.getNanoTime() + GRACE_PERIOD.toNanos());
+    deadlinesNanos.put(connectionId, loop.getNanoTime() + GRACE_PERIOD.toNanos());
     if (deadlinesNanos.size() > MAX_CONNECTION_COUNT) {
       deadlinesNanos.pollFirstEntry();
     }

@@ -9,6 +9,7 @@ import dev.ebb.worker.topic.TopicService.TopicDescriptor;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BinaryOperator;
@@ -35,6 +36,7 @@ final class OutputProxies {
   private final TopicService service;
   private final Map<TopicDescriptor, Long> ownerCounts = new HashMap<>();
   private final Map<Integer, Broker> proxiesByGroup = new HashMap<>();
+  private int brokerCount;
   private long nextRefreshNanos;
 
   OutputProxies(EventLoop loop, TopicService service) {
@@ -57,8 +59,12 @@ final class OutputProxies {
     return countOwners(topic) > MAX_OWNERS_WITHOUT_FORWARDING;
   }
 
+  /** In a cluster that is too small for proxies, it returns the worker count instead. */
   private long countOwners(TopicDescriptor topic) {
     refreshIfDue();
+    if (brokerCount <= MAX_OWNERS_WITHOUT_FORWARDING) {
+      return brokerCount;
+    }
     return ownerCounts.computeIfAbsent(
         topic,
         _ ->
@@ -76,7 +82,9 @@ final class OutputProxies {
       nextRefreshNanos = loop.getNanoTime() + REFRESH_INTERVAL_NANOS;
       ownerCounts.clear();
       proxiesByGroup.clear();
-      for (Broker broker : service.getBrokers()) {
+      List<Broker> brokers = service.getBrokers();
+      brokerCount = brokers.size();
+      for (Broker broker : brokers) {
         proxiesByGroup.merge(getGroup(broker.node()), broker, BinaryOperator.minBy(PROXY_ORDER));
       }
     }

@@ -11,14 +11,17 @@ import dev.ebb.worker.topic.TopicService.TopicDescriptor;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.requests.FetchResponse;
 import org.jspecify.annotations.Nullable;
 
-/** Collects the records of one partition for one Fetch request, over one or more reads. */
+/** Collects the records of one partition for each request of a {@link FetchSession}. */
 final class PartitionReader {
   /** What the request should do next about this partition. */
   enum State {
@@ -35,32 +38,82 @@ final class PartitionReader {
   private final OutputReader outputs;
   private final TopicDirectory directory;
   private final TopicDescriptor topic;
-  private final FetchPartition request;
-  private final PartitionData response;
+  private final Consumer<PartitionReader> onChanged;
   private final BooleanSupplier allowsForeignOffsetRetry;
-  private final List<Message> messages = new ArrayList<>();
-
+  private FetchPartition request = new FetchPartition();
+  private int requestNumber;
+  private List<Message> messages = new ArrayList<>();
   private State state = State.READABLE;
   private Errors error = Errors.NONE;
   private @Nullable Leader newLeader;
   private @Nullable Cancellable watch;
   private long baseOffset;
   private int size;
+  private long startOffset = FetchResponse.INVALID_LOG_START_OFFSET;
+  private long endOffset = FetchResponse.INVALID_HIGH_WATERMARK;
 
+  /** {@code onChanged} receives this reader when its partition becomes readable again. */
   PartitionReader(
       OutputReader outputs,
       TopicDirectory directory,
       TopicDescriptor topic,
-      FetchPartition request,
-      PartitionData response,
+      Consumer<PartitionReader> onChanged,
       BooleanSupplier allowsForeignOffsetRetry) {
     this.outputs = outputs;
     this.directory = directory;
     this.topic = topic;
-    this.request = request;
-    baseOffset = request.fetchOffset();
-    this.response = response;
+    this.onChanged = onChanged;
     this.allowsForeignOffsetRetry = allowsForeignOffsetRetry;
+  }
+
+  TopicDescriptor getTopic() {
+    return topic;
+  }
+
+  int getRequestNumber() {
+    return requestNumber;
+  }
+
+  void setRequest(FetchPartition newRequest, int newRequestNumber) {
+    request = newRequest;
+    requestNumber = newRequestNumber;
+  }
+
+  /** Returns whether a read at the requested offset is known to find nothing. */
+  boolean isCaughtUp() {
+    return state == State.IDLE && error == Errors.NONE && baseOffset == request.fetchOffset();
+  }
+
+  /** Starts over at the requested offset. */
+  void rewind() {
+    state = State.READABLE;
+    error = Errors.NONE;
+    newLeader = null;
+    baseOffset = request.fetchOffset();
+    startOffset = FetchResponse.INVALID_LOG_START_OFFSET;
+    endOffset = FetchResponse.INVALID_HIGH_WATERMARK;
+  }
+
+  void markReadable() {
+    if (state == State.IDLE && watch != null) {
+      state = State.READABLE;
+      onChanged.accept(this);
+    }
+  }
+
+  /** Drops the collected records, after which the client will continue. False if there are none. */
+  boolean releaseRecords() {
+    if (messages.isEmpty()) {
+      return false;
+    }
+    baseOffset = getNextOffset();
+    messages = new ArrayList<>();
+    size = 0;
+    return true;
+  }
+
+  void close() {
+    cancelWatch();
   }
 
   State getState() {
@@ -72,23 +125,13 @@ final class PartitionReader {
    *
    * @param maxBytes the most bytes to add
    * @param isResponseEmpty if true, the first record may exceed the limits, to guarantee progress
-   * @param onChanged runs when the partition becomes readable again
    * @param onRead receives the number of bytes added
    */
-  void readRecords(int maxBytes, boolean isResponseEmpty, Runnable onChanged, IntConsumer onRead) {
+  void readRecords(int maxBytes, boolean isResponseEmpty, IntConsumer onRead) {
     state = State.IDLE;
     // Watch first, or a record that arrives during an asynchronous read would go unnoticed.
     cancelWatch();
-    watch =
-        outputs.watchPartition(
-            topic,
-            request.partition(),
-            () -> {
-              if (state == State.IDLE) {
-                state = State.READABLE;
-                onChanged.run();
-              }
-            });
+    watch = outputs.watchPartition(topic, request.partition(), this::markReadable);
     int readLimit = Math.clamp((long) request.partitionMaxBytes() - size, 1, maxBytes);
     outputs.fetch(
         topic,
@@ -108,24 +151,27 @@ final class PartitionReader {
         });
   }
 
-  /** Stops watching, and fills in this partition's part of {@code fetchResponse}. */
-  void completeResponse(FetchResponseData fetchResponse, short version) {
-    cancelWatch();
+  /** Returns this partition's part of {@code fetchResponse}. */
+  PartitionData createResponse(FetchResponseData fetchResponse, short version) {
+    var response =
+        new PartitionData()
+            .setPartitionIndex(request.partition())
+            .setLogStartOffset(startOffset)
+            .setHighWatermark(endOffset)
+            .setLastStableOffset(endOffset)
+            .setRecords(MemoryRecords.EMPTY);
     if (!messages.isEmpty()) { // An error that followed the records recurs in the next request.
-      response.setRecords(BatchEncoder.encodeBatch(baseOffset, messages, size));
-      return;
+      return response.setRecords(BatchEncoder.encodeBatch(baseOffset, messages, size));
     }
-    response.setErrorCode(error.code());
     if (newLeader != null) {
       LeaderHints.addHint(newLeader, response, fetchResponse, version);
     }
+    return response.setErrorCode(error.code());
   }
 
   private void addRecords(FetchResult.Records records, int maxSize, boolean isResponseEmpty) {
-    response
-        .setLogStartOffset(records.startOffset())
-        .setHighWatermark(records.endOffset())
-        .setLastStableOffset(records.endOffset());
+    startOffset = records.startOffset();
+    endOffset = records.endOffset();
     if (getNextOffset() < records.startOffset()) {
       // Safe even from a stale owner, whose start offset can only be lower than the true one.
       reportOutOfRange();

@@ -7,6 +7,7 @@ import dev.ebb.gateway.handler.PartitionReader.State;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Supplier;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.jspecify.annotations.Nullable;
 
@@ -25,8 +26,9 @@ final class PendingFetch {
   private final LeadershipMonitor leadership;
   private final Exchange exchange;
   private final Bounds bounds;
-  private final List<PartitionReader> readers;
-  private final FetchResponseData response;
+  private final FetchSession session;
+  private final Supplier<FetchResponseData> responseFactory;
+  private List<PartitionReader> readers = List.of();
 
   private long deadlineNanos;
   private int size;
@@ -45,31 +47,35 @@ final class PendingFetch {
       LeadershipMonitor leadership,
       Exchange exchange,
       Bounds bounds,
-      List<PartitionReader> readers,
-      FetchResponseData response) {
+      FetchSession session,
+      Supplier<FetchResponseData> responseFactory) {
     this.loop = loop;
     this.budget = budget;
     this.leadership = leadership;
     this.exchange = exchange;
     this.bounds = bounds;
-    this.readers = readers;
-    this.response = response;
+    this.session = session;
+    this.responseFactory = responseFactory;
     this.deadlineNanos = loop.getNanoTime() + leadership.limitWait(bounds.maxWait()).toNanos();
   }
 
   void start() {
     leadership.addFetch(this);
     exchange.setInterruptAction(this::stopWaiting);
+    session.startReading(this::requestPass);
     continuePass();
   }
 
   private void continuePass() {
+    if (nextReaderIndex == 0) {
+      readers = List.copyOf(session.getActiveReaders());
+    }
     while (nextReaderIndex < readers.size() && exchange.isOpen() && !isFull()) {
       PartitionReader reader = readers.get(nextReaderIndex++);
       if (reader.getState() == State.READABLE || reader.getState() == State.UNAVAILABLE) {
         isAwaitingRead = true;
         isInsideReadCall = true;
-        reader.readRecords(getMaxBytes() - size, size == 0, this::requestPass, this::finishRead);
+        reader.readRecords(getMaxBytes() - size, size == 0, this::finishRead);
         isInsideReadCall = false;
         if (isAwaitingRead) {
           return;
@@ -138,12 +144,13 @@ final class PendingFetch {
   private void sendResponse() {
     leadership.removeFetch(this);
     budget.addResponseBytes(-size);
-    readers.forEach(reader -> reader.completeResponse(response, exchange.getVersion()));
+    FetchResponseData response = responseFactory.get();
+    session.endRequest();
     exchange.sendResponse(response);
   }
 
   private boolean hasReader(State state) {
-    return readers.stream().anyMatch(reader -> reader.getState() == state);
+    return session.getActiveReaders().stream().anyMatch(reader -> reader.getState() == state);
   }
 
   private boolean isFull() {

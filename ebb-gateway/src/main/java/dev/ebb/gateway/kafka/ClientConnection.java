@@ -5,6 +5,7 @@ import dev.ebb.gateway.Limits;
 import dev.ebb.gateway.MemoryBudget;
 import dev.ebb.gateway.handler.Authenticator;
 import dev.ebb.gateway.handler.Exchange;
+import dev.ebb.gateway.kafka.ConnectionTable.Role;
 import dev.ebb.worker.topic.ClientObserver;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -51,6 +52,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   private final ConnectionTimeouts timeouts;
   private final ProducerPacer pacer;
   private final ClientObserver observer;
+  private final ConnectionTable table;
   private final long id;
   private final long openNanos;
 
@@ -72,7 +74,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   private int oneWayRequestCount;
 
   private boolean hasSentOneWayRequest;
-  private boolean isSilent = true;
+  private Role role = Role.SILENT;
+  private boolean isRefused;
   private String softwareName = "";
   private boolean hasInputEnded;
   private boolean isSuspended;
@@ -86,6 +89,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
       RequestParser parser,
       MemoryBudget budget,
       ClientObserver observer,
+      ConnectionTable table,
       Function<Runnable, ProducerPacer> pacerFactory) {
     this.session = session;
     this.loop = loop;
@@ -93,6 +97,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     this.parser = parser;
     this.budget = budget;
     this.observer = observer;
+    this.table = table;
     this.openNanos = loop.getNanoTime();
     this.timeouts = new ConnectionTimeouts(budget);
     this.pacer = pacerFactory.apply(this::scheduleResume);
@@ -101,7 +106,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
-    isSilent = false;
+    var _ = tryAdoptRole(Role.OTHER);
     observer.onBytesReceived();
     timeouts.onBytesReceived(((ByteBuf) message).readableBytes());
     input =
@@ -168,9 +173,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     return oneWayRequestCount > 0 || (hasSentOneWayRequest && input.isReadable());
   }
 
-  /** Returns whether the client has sent nothing yet. */
-  boolean isSilent() {
-    return isSilent;
+  Role getRole() {
+    return role;
   }
 
   long getUnsentBytes() {
@@ -276,6 +280,14 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     if (!reservation.tryAddParsedBytes(request.heapBytes())) {
       throw new InvalidRequestException("too many requests with many partitions are in flight");
     }
+    if (!isRefused && !tryAdoptRole(Role.of(request.header().apiKey()))) {
+      if (request.content().hasResponse()) {
+        close(); // The client retries after its backoff.
+        return false;
+      }
+      isRefused = true;
+      shutdownOutput(); // No client resends these records, so those that it has sent are stored.
+    }
     timeouts.onRequestReceived();
     if (!exchanges.isEmpty()) {
       exchanges.getLast().interrupt();
@@ -298,6 +310,18 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     request.handler().accept(exchange);
     nextReservation = null; // If the handler throws, close() releases it.
     return true;
+  }
+
+  /** Returns false if the gateway has too many connections of {@code newRole}. */
+  private boolean tryAdoptRole(Role newRole) {
+    if (role == newRole || role == Role.PRODUCER || role == Role.CONSUMER) {
+      return true;
+    }
+    boolean isAdmitted = table.tryChangeRole(this, newRole);
+    if (isAdmitted) {
+      role = newRole;
+    }
+    return isAdmitted;
   }
 
   private int peekRequestSize() {
@@ -426,6 +450,11 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     @Override
     public boolean isOpen() {
       return !isClosed;
+    }
+
+    @Override
+    public void whenClosed(Runnable action) {
+      var _ = channel.closeFuture().addListener(_ -> loop.execute(action));
     }
 
     @Override

@@ -11,6 +11,7 @@ import dev.ebb.gateway.Limits;
 import dev.ebb.gateway.MemoryBudget;
 import dev.ebb.gateway.batch.PendingBatches;
 import dev.ebb.gateway.handler.RemotePartitions;
+import dev.ebb.worker.topic.ClientObserver;
 import dev.ebb.worker.topic.TopicService;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -25,8 +26,6 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -46,10 +45,11 @@ import org.slf4j.LoggerFactory;
 public final class KafkaGateway implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(KafkaGateway.class);
   private static final Duration ISOLATION_CHECK_INTERVAL = Duration.ofMillis(250);
+  private static final Duration WARNING_INTERVAL = Duration.ofMinutes(1);
   private static final Duration BACKLOG_POLL_INTERVAL = Duration.ofMillis(50);
 
   private final NettyEventLoop loop;
-  private final Set<ClientConnection> connections = new LinkedHashSet<>();
+  private final ConnectionTable connections;
   private final Set<ClientConnection> closedWithBacklog = new LinkedHashSet<>();
   private final PendingBatches pendingBatches = new PendingBatches();
   private final NodeCredentials credentials;
@@ -61,12 +61,20 @@ public final class KafkaGateway implements AutoCloseable {
   private final Cancellable isolationCheck;
   private volatile @Nullable SocketAddress onlyClient;
   private volatile @Nullable URI adminUrl;
+  private ClientObserver observer = ClientObserver.NONE;
+  private long nextWarningNanos;
   private BooleanSupplier isIsolated = () -> false;
   private @Nullable Function<Channel, ClientConnection> connectionFactory;
 
-  private KafkaGateway(
-      NettyEventLoop loop, String bindHost, int port, NodeCredentials credentials) {
+  KafkaGateway(
+      NettyEventLoop loop,
+      String bindHost,
+      int port,
+      NodeCredentials credentials,
+      int maxConnectionCount) {
     this.loop = loop;
+    connections = new ConnectionTable(maxConnectionCount);
+    nextWarningNanos = loop.getNanoTime();
     this.credentials = credentials;
     users = credentials.isAuthenticationRequired() ? new ScramUsers(credentials.getUsers()) : null;
     unauthenticatedChannels = new UnauthenticatedChannels(loop);
@@ -107,7 +115,7 @@ public final class KafkaGateway implements AutoCloseable {
    */
   public static KafkaGateway bind(
       NettyEventLoop loop, String bindHost, int port, NodeCredentials credentials) {
-    return new KafkaGateway(loop, bindHost, port, credentials);
+    return new KafkaGateway(loop, bindHost, port, credentials, ConnectionTable.computeMaxCount());
   }
 
   public int getPort() {
@@ -137,6 +145,7 @@ public final class KafkaGateway implements AutoCloseable {
         () -> {
           forEachConnection(ClientConnection::close);
           isIsolated = service::isIsolated;
+          observer = service.getClientObserver();
           service.addLeadershipListener(() -> onLeadershipChanged(service));
           // A new budget, because the previous worker may never complete its requests.
           var budget = new MemoryBudget(this::closeSlowestReader);
@@ -151,7 +160,8 @@ public final class KafkaGateway implements AutoCloseable {
                       new ClientSession(channel, unauthenticatedChannels, users),
                       parser,
                       budget,
-                      service.getClientObserver(),
+                      observer,
+                      connections,
                       onReleased ->
                           new ProducerPacer(
                               loop,
@@ -198,10 +208,20 @@ public final class KafkaGateway implements AutoCloseable {
   void checkTimeouts() {
     forEachConnection(ClientConnection::closeIfTimedOut);
     closedWithBacklog.removeIf(connection -> !connection.hasOneWayBacklog());
+    connections.takeRefusals().ifPresent(this::reportRefusals);
+  }
+
+  private void reportRefusals(String description) {
+    observer.onConnectionsRefused(description);
+    if (loop.getNanoTime() - nextWarningNanos >= 0) {
+      nextWarningNanos = loop.getNanoTime() + WARNING_INTERVAL.toNanos();
+      LOG.warn("Refusing Kafka clients: {}", description);
+    }
   }
 
   private void closeSlowestReader() {
-    connections.stream()
+    connections
+        .streamConnections()
         .max(Comparator.comparingLong(ClientConnection::getUnsentBytes))
         .filter(connection -> connection.getUnsentBytes() > Limits.GUARANTEED_BYTES_PER_CONNECTION)
         .ifPresent(
@@ -216,32 +236,17 @@ public final class KafkaGateway implements AutoCloseable {
       var _ = channel.close(); // The client tries its next bootstrap address, or this one again.
     } else if (!credentials.permitsPeer(channel.localAddress(), channel.remoteAddress())) {
       unauthenticatedChannels.reject(channel, NodeCredentials.PEER_REFUSAL);
-    } else if (connections.size() >= Limits.MAX_CONNECTIONS && !tryCloseSilentConnection()) {
-      LOG.warn("Refusing {}: {} connections are open", channel.remoteAddress(), connections.size());
-      var _ = channel.close();
     } else {
       ClientConnection connection = connectionFactory.apply(channel);
-      connections.add(connection);
+      connections.addConnection(connection);
       credentials.getTls().ifPresent(tls -> tls.addServerHandler(channel));
       channel.pipeline().addLast(connection);
       var _ = channel.closeFuture().addListener(_ -> removeConnection(connection));
     }
   }
 
-  /** Closes the oldest connection that has sent nothing, so that such ones lock out no client. */
-  private boolean tryCloseSilentConnection() {
-    Optional<ClientConnection> silent =
-        connections.stream().filter(ClientConnection::isSilent).findFirst();
-    silent.ifPresent(
-        connection -> {
-          connections.remove(connection);
-          connection.close();
-        });
-    return silent.isPresent();
-  }
-
   private void removeConnection(ClientConnection connection) {
-    connections.remove(connection);
+    connections.removeConnection(connection);
     if (connection.hasOneWayBacklog()) {
       closedWithBacklog.add(connection);
     }
@@ -250,7 +255,7 @@ public final class KafkaGateway implements AutoCloseable {
   /** A backlog may be in the socket for a moment, so its end counts only at the second poll. */
   private void pollOneWayBacklog(boolean hadBacklog, CompletableFuture<Void> result) {
     boolean hasBacklog =
-        Stream.concat(connections.stream(), closedWithBacklog.stream())
+        Stream.concat(connections.streamConnections(), closedWithBacklog.stream())
             .anyMatch(ClientConnection::hasOneWayBacklog);
     if (hasBacklog || hadBacklog) {
       loop.schedule(BACKLOG_POLL_INTERVAL, () -> pollOneWayBacklog(hasBacklog, result));
@@ -278,14 +283,14 @@ public final class KafkaGateway implements AutoCloseable {
 
   /** After an error code instead, a client would ask this same worker for metadata. */
   private void disconnectIfIsolated() {
-    if (isIsolated.getAsBoolean() && !connections.isEmpty()) {
+    if (isIsolated.getAsBoolean() && connections.countConnections() > 0) {
       LOG.warn("Disconnecting all clients: neither a leader nor the log responds");
       forEachConnection(ClientConnection::close);
     }
   }
 
   private void forEachConnection(Consumer<ClientConnection> action) {
-    List.copyOf(connections).forEach(action);
+    connections.streamConnections().toList().forEach(action);
   }
 
   private void runOnLoop(Runnable action) {

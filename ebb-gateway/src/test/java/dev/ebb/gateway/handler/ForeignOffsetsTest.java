@@ -3,7 +3,6 @@ package dev.ebb.gateway.handler;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ebb.simulation.Simulation;
-import java.lang.reflect.Proxy;
 import java.time.Duration;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.junit.jupiter.api.Test;
@@ -12,23 +11,17 @@ final class ForeignOffsetsTest {
   private final Simulation simulation = new Simulation(1);
   private final ForeignOffsets offsets =
       new ForeignOffsets(simulation.addMachine("worker").getLoop());
-  private final Exchange exchange =
-      (Exchange)
-          Proxy.newProxyInstance(
-              Exchange.class.getClassLoader(),
-              new Class<?>[] {Exchange.class},
-              (_, method, _) -> method.getName().equals("getConnectionId") ? 1L : "consumer");
 
   @Test
   void failsAFetchOnlyAfterAMembersDefaultSessionHasExpired() {
-    assertThat(offsets.allowsRetry(exchange)).isTrue();
+    assertThat(offsets.allowsRetry(1, "consumer")).isTrue();
 
     simulation.runFor(getDefaultDuration(ConsumerConfig.SESSION_TIMEOUT_MS_CONFIG));
     simulation.runFor(getDefaultDuration(ConsumerConfig.HEARTBEAT_INTERVAL_MS_CONFIG));
-    assertThat(offsets.allowsRetry(exchange)).isTrue();
+    assertThat(offsets.allowsRetry(1, "consumer")).isTrue();
 
     simulation.runFor(Duration.ofSeconds(15));
-    assertThat(offsets.allowsRetry(exchange)).isFalse();
+    assertThat(offsets.allowsRetry(1, "consumer")).isFalse();
   }
 
   private static Duration getDefaultDuration(String setting) {

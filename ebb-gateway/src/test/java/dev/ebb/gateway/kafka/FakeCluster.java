@@ -12,6 +12,7 @@ import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.security.NodeCredentials;
 import dev.ebb.cluster.system.NettyEventLoop;
 import dev.ebb.gateway.handler.RemotePartitions;
+import dev.ebb.worker.topic.ClientObserver;
 import dev.ebb.worker.topic.FetchResult;
 import dev.ebb.worker.topic.InputSchedule;
 import dev.ebb.worker.topic.OutputReader;
@@ -44,9 +45,11 @@ import org.junit.jupiter.api.extension.ExtensionContext;
  */
 public final class FakeCluster implements AfterEachCallback {
   static final int PARTITION_COUNT = 4;
+  static final int MAX_CONNECTIONS = 200;
   public static final String INPUT = "input";
   static final String OUTPUT = "output";
 
+  final List<String> refusals = new CopyOnWriteArrayList<>();
   private final List<Throwable> failures = new CopyOnWriteArrayList<>();
   private final NettyEventLoop loop = new NettyEventLoop("fake-cluster", failures::add);
   private final List<KafkaGateway> gateways = new ArrayList<>();
@@ -65,7 +68,7 @@ public final class FakeCluster implements AfterEachCallback {
 
   FakeCluster(int nodeCount, int partitionCount) {
     for (int node = 0; node < nodeCount; node++) {
-      gateways.add(KafkaGateway.bind(loop, "127.0.0.1", 0, NodeCredentials.NONE));
+      gateways.add(new KafkaGateway(loop, "127.0.0.1", 0, NodeCredentials.NONE, MAX_CONNECTIONS));
       brokers.add(new Broker(new NodeId(node), new Address("127.0.0.1", getPort(node)), false));
     }
     for (int partition = 0; partition < partitionCount; partition++) {
@@ -227,6 +230,16 @@ public final class FakeCluster implements AfterEachCallback {
 
     Worker(int node) {
       this.node = node;
+    }
+
+    @Override
+    public ClientObserver getClientObserver() {
+      return new ClientObserver() {
+        @Override
+        public void onConnectionsRefused(String description) {
+          refusals.add(description);
+        }
+      };
     }
 
     @Override

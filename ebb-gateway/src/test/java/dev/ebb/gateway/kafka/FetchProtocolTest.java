@@ -14,6 +14,7 @@ import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
+import org.apache.kafka.common.message.FetchRequestData.ForgottenTopic;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.message.MetadataRequestData;
@@ -50,7 +51,70 @@ class FetchProtocolTest {
     cluster.appendValues(2, List.of("a", "b", "c"));
     assertThat(readRecordCounts()).containsExactly(0, 3);
     assertThat(cluster.<Integer>queryPartition(0, partition -> partition.readCount)).isEqualTo(1);
+
+    client.sendRequest(createRequest(0, 1), version);
+    waitUntilWatcherCountIs(2, 0);
+    cluster.appendValues(1, List.of("d"));
+    assertThat(readRecordCounts()).containsExactly(0, 1);
+    assertThat(cluster.<Integer>queryPartition(0, partition -> partition.readCount)).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {7, 16})
+  void sessionListsOnlyChangedPartitions(int version) throws IOException {
+    int id =
+        client
+            .call(
+                createRequest(0, 1, 2).setSessionEpoch(0).setMinBytes(0),
+                version,
+                FetchResponseData.class)
+            .sessionId();
+    cluster.appendValues(2, List.of("a", "b"));
+    client.sendRequest(createRequest().setSessionId(id).setSessionEpoch(1), version);
+    assertThat(readRecordCounts()).containsExactly(2);
+
+    // The client has not advanced its offset, so it gets the records again.
+    client.sendRequest(createRequest().setSessionId(id).setSessionEpoch(2), version);
+    assertThat(readRecordCounts()).containsExactly(2);
+
+    FetchRequestData advanced = createRequest(2).setSessionId(id).setSessionEpoch(3);
+    advanced.topics().getFirst().partitions().getFirst().setFetchOffset(2);
+    advanced
+        .forgottenTopicsData()
+        .add(
+            new ForgottenTopic()
+                .setTopic(FakeCluster.OUTPUT)
+                .setTopicId(topicId)
+                .setPartitions(List.of(0)));
+    client.sendRequest(advanced, version);
     waitUntilWatcherCountIs(0, 0);
+    cluster.appendValues(0, List.of("forgotten", "partition"));
+    cluster.appendValues(1, List.of("c"));
+    assertThat(readRecordCounts()).containsExactly(1);
+
+    assertThat(client.call(advanced, version, FetchResponseData.class).errorCode())
+        .isEqualTo(Errors.INVALID_FETCH_SESSION_EPOCH.code());
+  }
+
+  @Test
+  void sizeLimitStarvesNoPartitionOfASession() throws IOException {
+    int id =
+        client
+            .call(
+                createRequest(0, 1).setSessionEpoch(0).setMinBytes(0), 16, FetchResponseData.class)
+            .sessionId();
+    cluster.appendValues(0, List.of("a"));
+    cluster.appendValues(1, List.of("b"));
+
+    var served = new ArrayList<Integer>();
+    for (int epoch = 1; epoch <= 2; epoch++) {
+      FetchRequestData request =
+          createRequest().setSessionId(id).setSessionEpoch(epoch).setMaxBytes(1);
+      client.call(request, 16, FetchResponseData.class).responses().getFirst().partitions().stream()
+          .filter(partition -> partition.records().sizeInBytes() > 0)
+          .forEach(partition -> served.add(partition.partitionIndex()));
+    }
+    assertThat(served).containsExactly(0, 1);
   }
 
   @Test

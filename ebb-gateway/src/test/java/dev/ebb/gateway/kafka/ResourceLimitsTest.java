@@ -108,14 +108,28 @@ class ResourceLimitsTest {
   }
 
   @Test
-  void refusesConnectionsPastLimitUntilOneCloses() throws IOException {
-    for (int count = 0; count < Limits.MAX_CONNECTIONS; count++) {
-      connect().call(new ApiVersionsRequestData(), 0, ApiMessage.class);
+  void producersAtTheirLimitLockOutNeitherConsumersNorMetadataRequests() throws IOException {
+    ProduceRequestData write = createProduceRequest(0, encodeValue(0, "x"));
+    for (int count = 0; count < FakeCluster.MAX_CONNECTIONS * 85 / 100; count++) {
+      connect().call(write, 11, ProduceResponseData.class);
     }
-    connect().assertDisconnected();
+    RawClient refused = connect();
+    refused.sendRequest(write, 11);
+    refused.assertDisconnected();
+    cluster.advanceTimeouts(Duration.ofSeconds(3));
+    assertThat(cluster.refusals).singleElement().asString().startsWith("170 producers and 0");
+
+    cluster.appendValues(0, List.of("value"));
+    RawClient consumer = connect();
+    assertThat(fetchSize(consumer)).isPositive();
+    for (int count = 0; count < FakeCluster.MAX_CONNECTIONS; count++) {
+      assertResponsive(connect());
+    }
+    assertThat(fetchSize(consumer)).isPositive();
+    clients.getFirst().call(write, 11, ProduceResponseData.class);
 
     clients.getFirst().close();
-    await().ignoreExceptions().untilAsserted(() -> assertResponsive(connect()));
+    await().ignoreExceptions().until(() -> connect().call(write, 11, ApiMessage.class) != null);
   }
 
   @Test
@@ -123,7 +137,7 @@ class ResourceLimitsTest {
     RawClient active = connect();
     assertResponsive(active);
     RawClient oldestSilent = connect();
-    for (int count = 2; count < Limits.MAX_CONNECTIONS; count++) {
+    for (int count = 2; count < FakeCluster.MAX_CONNECTIONS; count++) {
       connect();
     }
 

@@ -1,6 +1,7 @@
 package dev.ebb.worker.serving;
 
 import dev.ebb.cluster.control.ControlMessage;
+import dev.ebb.cluster.control.ControlMessage.Problem;
 import dev.ebb.cluster.control.ControlPlane;
 import dev.ebb.cluster.io.AlignedTimer;
 import dev.ebb.cluster.io.Cancellable;
@@ -36,6 +37,11 @@ final class ClientActivityReporter implements ClientObserver, AutoCloseable {
       String idPrefix = clientId.substring(0, Math.min(clientId.length(), MAX_CLIENT_ID_LENGTH));
       refreshingClients.add(new ControlMessage.ClientActivity.Client(host, idPrefix));
     }
+  }
+
+  @Override
+  public void onConnectionsRefused(String description) {
+    control.reportProblem(new Problem(Problem.Resource.CLIENT_CONNECTIONS, description));
   }
 
   @Override

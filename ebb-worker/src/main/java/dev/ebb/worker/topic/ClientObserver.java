@@ -8,4 +8,7 @@ public interface ClientObserver {
 
   /** Reports a metadata request of a running client, which also sends one after each timeout. */
   default void onMetadataRefresh(String host, String clientId) {}
+
+  /** Reports, once a second at most, that the gateway has refused connections at its limit. */
+  default void onConnectionsRefused(String description) {}
 }
