@@ -16,17 +16,22 @@ final class HashIndex {
   private static final long TAG_MASK = (1L << TAG_BITS) - 1;
   private static final int ALIGNMENT_BITS = 3;
 
+  /** A worker may have thousands of small tasks, so the first table grows to the common size. */
+  private static final int FIRST_TABLE_BYTES = 512;
+
   private final NativeMemory memory;
   private final long seed;
-  private final int tableBytes;
-  private final int slotMask;
+  private final int maxTableBytes;
   private final Encoder scratch = new Encoder();
   private Table[] directory;
   private int tableCount;
+  private int tableBytes;
+  private int slotMask;
 
-  HashIndex(NativeMemory memory, int tableBytes, long seed) {
+  HashIndex(NativeMemory memory, int maxTableBytes, long seed) {
     this.memory = memory;
-    this.tableBytes = tableBytes;
+    this.maxTableBytes = maxTableBytes;
+    tableBytes = Math.min(FIRST_TABLE_BYTES, maxTableBytes);
     this.seed = seed;
     slotMask = tableBytes / Long.BYTES - 1;
     directory = new Table[1];
@@ -79,7 +84,11 @@ final class HashIndex {
     long hash = computeHash(key);
     // Tables stay at most half full, since each further probe is a mispredicted branch.
     while (getTable(hash).entryCount > slotMask / 2) {
-      splitTable(getTable(hash));
+      if (tableBytes < maxTableBytes) {
+        growFirstTable();
+      } else {
+        splitTable(getTable(hash));
+      }
     }
     addSlot(getTable(hash), createSlot(hash, entry));
   }
@@ -129,6 +138,20 @@ final class HashIndex {
       }
     }
     directory = new Table[0];
+  }
+
+  private void growFirstTable() {
+    Table table = directory[0];
+    int slotCount = slotMask + 1;
+    tableBytes *= 2;
+    slotMask = 2 * slotCount - 1;
+    Table grown = createTable(0, 0);
+    for (int index = 0; index < slotCount; index++) {
+      if (table.getSlot(index) != 0) {
+        addSlot(grown, table.getSlot(index));
+      }
+    }
+    freeTable(table);
   }
 
   private void splitTable(Table table) {

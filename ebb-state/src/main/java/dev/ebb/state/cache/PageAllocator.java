@@ -12,6 +12,7 @@ final class PageAllocator {
   /** Small entries are kept apart, so that many hot ones share an entry of the CPU's TLB. */
   private static final int MAX_SMALL_ENTRY_BYTES = 256;
 
+  private static final int MIN_PAGE_BYTES = 2 << 10;
   private static final int NEW_PAGES_INDEX = 0;
   private static final int SURVIVOR_PAGES_INDEX = 2;
 
@@ -75,7 +76,9 @@ final class PageAllocator {
     int index = size <= MAX_SMALL_ENTRY_BYTES ? pairIndex : pairIndex + 1;
     Page page = openPages[index];
     if (page == null || !page.hasCapacity(size)) {
-      page = allocatePage(shared.pageBytes);
+      // A worker may have thousands of small tasks, so pages grow with their task.
+      long targetBytes = Math.max(Math.max(allocatedBytes, MIN_PAGE_BYTES), 4L * size);
+      page = allocatePage((int) Math.min(Long.highestOneBit(targetBytes), shared.pageBytes));
       openPages[index] = page;
       if (size <= MAX_SMALL_ENTRY_BYTES) {
         shared.markSmallEntryPage(page);

@@ -1,6 +1,7 @@
 package dev.ebb.state.cache;
 
 import dev.ebb.api.codec.Encoder;
+import java.util.Arrays;
 
 /**
  * Loads a batch of entries into the CPU's cache. A lookup is a chain of dependent loads, each of
@@ -12,16 +13,17 @@ final class Prefetcher {
   static final int OVERREAD_BYTES = 128;
 
   private static final int CAPACITY = 256;
+  private static final int MIN_CAPACITY = 8;
   private static final int CACHE_LINE_BYTES = 64;
 
   /** The hashes of the hinted keys, and then their entries. */
-  private final long[] hints = new long[CAPACITY];
+  private long[] hints = {};
 
-  private final int[] hintedOffsets = new int[CAPACITY];
+  private int[] hintedOffsets = {};
   private int hintCount;
 
   /** Pairs of an entry and an address within it. */
-  private final long[] ranges = new long[2 * CAPACITY];
+  private long[] ranges = {};
 
   private int rangeEnd;
 
@@ -33,6 +35,9 @@ final class Prefetcher {
   void addHint(HashIndex index, Encoder key, int valueOffset) {
     if (hintCount == CAPACITY) {
       loadHints(index);
+    } else if (hintCount == hints.length) {
+      hints = Arrays.copyOf(hints, Math.max(MIN_CAPACITY, 2 * hintCount));
+      hintedOffsets = Arrays.copyOf(hintedOffsets, hints.length);
     }
     hints[hintCount] = index.computeHash(key);
     hintedOffsets[hintCount++] = valueOffset;
@@ -52,8 +57,10 @@ final class Prefetcher {
 
   /** Adds the start of {@code entry}, and two lines from {@code address} on, which is within it. */
   void addRange(long entry, long address) {
-    if (rangeEnd == ranges.length) {
+    if (rangeEnd == 2 * CAPACITY) {
       loadRanges();
+    } else if (rangeEnd == ranges.length) {
+      ranges = Arrays.copyOf(ranges, Math.max(MIN_CAPACITY, 2 * rangeEnd));
     }
     ranges[rangeEnd++] = entry;
     ranges[rangeEnd++] = address;

@@ -48,6 +48,15 @@ public final class SharedCache {
     return growthBytes >= pageBytes;
   }
 
+  /** Returns the bytes that have been allocated or made dirty since {@link #evictEntries}. */
+  public long getGrowthBytes() {
+    return growthBytes;
+  }
+
+  public int getPageBytes() {
+    return pageBytes;
+  }
+
   /**
    * Lets several threads use the cache, one per task, until {@link #resumeEviction}. Meanwhile
    * {@link #hasGrown} is false, and {@link #evictEntries} must not be called.

@@ -219,7 +219,7 @@ final class CachedStandby implements StandbyStore {
       nextBase = null;
       requestFiles();
       workingSet.refreshEntries();
-      memory.enforceBudget();
+      memory.enforceBudgetIfDue();
     }
     if (phase == Phase.PROMOTING && promotion != null) {
       stopFollowing();

@@ -316,7 +316,7 @@ final class CachedTaskStore implements TaskStore, Flusher.Listener {
     uploads.activate(flusher.getTotalBytes() - layers.history().sumFlushedBytes());
     preloadState();
     merger.enable();
-    runLater(memory::enforceBudget);
+    runLater(memory::enforceBudgetIfDue);
   }
 
   @Override
@@ -384,7 +384,8 @@ final class CachedTaskStore implements TaskStore, Flusher.Listener {
   @Override
   public void onFlushed() {
     merger.mergeIfNeeded();
-    memory.enforceBudget();
+    memory.enforceBudgetIfDue();
+    wakeWriters();
   }
 
   StandbyStore startStandby(boolean awaitsSeed) {

@@ -13,6 +13,8 @@ final class MemoryManager {
   /** The heap that fetched blocks take, over all stores. */
   private static final long MAX_FETCHED_BYTES = 16 << 20;
 
+  private static final int STORES_PER_UNCHECKED_PAGE = 8;
+
   private static final Comparator<CachedTaskStore> SPILL_ORDER =
       Comparator.comparing(CachedTaskStore::isStandby)
           .thenComparingLong(CachedTaskStore::getDirtyBytes);
@@ -22,6 +24,7 @@ final class MemoryManager {
   private final long totalSpillBytes;
   private final long maxPinnedBytes;
   private final List<CachedTaskStore> stores = new ArrayList<>();
+  private long uncheckedBytes;
   private boolean isOverLimit;
 
   MemoryManager(SharedCache cache, long cacheBytes) {
@@ -61,12 +64,27 @@ final class MemoryManager {
 
   void enforceBudgetIfGrown() {
     if (cache.hasGrown()) {
+      enforceBudgetIfDue();
+    }
+  }
+
+  /**
+   * Like {@link #enforceBudget}, but the passes over all stores wait for a growth in proportion to
+   * their count. The cost per written byte thus does not depend on that count.
+   */
+  void enforceBudgetIfDue() {
+    uncheckedBytes += cache.getGrowthBytes();
+    long minBytes = (stores.size() / STORES_PER_UNCHECKED_PAGE) * (long) cache.getPageBytes();
+    if (isOverLimit || uncheckedBytes >= Math.min(minBytes, storeSpillBytes / 4)) {
       enforceBudget();
+    } else {
+      cache.evictEntries();
     }
   }
 
   /** Spills, evicts and wakes writers. It leaves stores that are in a transaction as they are. */
   void enforceBudget() {
+    uncheckedBytes = 0;
     spillStores();
     cache.evictEntries();
     long pinnedBytes = 0;

@@ -38,6 +38,7 @@ import org.jspecify.annotations.Nullable;
 /** The state of one worker's tasks. It and its stores are used only from the worker's loop. */
 public final class StateEngine implements AutoCloseable {
   private static final Duration TICK_PERIOD = Duration.ofSeconds(1);
+  private static final int MAX_STORES_PER_TICK = 256;
   private static final int MAX_SWEEPS_PER_TICK = 100;
 
   /** How long an unused file remains for peers, or for a task that returns: a daily cycle. */
@@ -58,6 +59,7 @@ public final class StateEngine implements AutoCloseable {
   private final DiskReclaimer reclaimer;
   private final Cancellable listener;
   private final Cancellable ticker;
+  private int nextStoreIndex;
   private boolean isClosed;
 
   /** Creates an engine whose stores share {@code cacheBytes} of off-heap memory. */
@@ -248,7 +250,11 @@ public final class StateEngine implements AutoCloseable {
 
   private void onTick() {
     cache.setNanoTime(services.loop().getNanoTime());
-    memory.listStores().forEach(CachedTaskStore::tick);
+    List<CachedTaskStore> stores = memory.listStores();
+    for (int count = Math.min(stores.size(), MAX_STORES_PER_TICK); count > 0; count--) {
+      nextStoreIndex = (nextStoreIndex + 1) % stores.size();
+      stores.get(nextStoreIndex).tick();
+    }
     services
         .indexCache()
         .tick(() -> memory.listStores().stream().flatMap(store -> store.getRuns().stream()));

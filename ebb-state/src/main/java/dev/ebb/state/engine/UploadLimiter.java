@@ -35,6 +35,8 @@ final class UploadLimiter {
   /** Each admitted input may ask for the sum over all stores. */
   private static final long SUM_LIFETIME_NANOS = Duration.ofMillis(10).toNanos();
 
+  private static final long SUM_LIFETIME_NANOS_PER_STORE = 100_000;
+
   private final EventLoop loop;
   private final long baseLimitBytes;
   private final List<Account> accounts = new ArrayList<>();
@@ -81,7 +83,8 @@ final class UploadLimiter {
   private long sumBacklogBytes() {
     long nowNanos = loop.getNanoTime();
     if (nowNanos - sumExpiryNanos >= 0) {
-      sumExpiryNanos = nowNanos + SUM_LIFETIME_NANOS;
+      sumExpiryNanos =
+          nowNanos + Math.max(SUM_LIFETIME_NANOS, accounts.size() * SUM_LIFETIME_NANOS_PER_STORE);
       backlogSumBytes = accounts.stream().mapToLong(Account::getBacklogBytes).sum();
     }
     return backlogSumBytes;
@@ -94,7 +97,6 @@ final class UploadLimiter {
     }
     uploadCount += delta;
     uploadCountChangeNanos = nowNanos;
-    sumExpiryNanos = nowNanos;
   }
 
   /** The rate is that of the time in which any upload is in progress. */
@@ -149,6 +151,7 @@ final class UploadLimiter {
       // An upload of nothing succeeds during an outage too.
       if (endBytes > uploadedBytes) {
         recordProgress(endBytes - uploadedBytes);
+        backlogSumBytes = Math.max(0, backlogSumBytes - (endBytes - uploadedBytes));
         uploadedBytes = endBytes;
         isLoadSustained = sumBacklogBytes() <= getLimitBytes();
       }
@@ -156,6 +159,7 @@ final class UploadLimiter {
 
     void close() {
       accounts.remove(this);
+      sumExpiryNanos = loop.getNanoTime();
       if (isUploading) {
         changeUploadCount(-1);
       }

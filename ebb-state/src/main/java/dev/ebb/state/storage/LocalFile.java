@@ -5,6 +5,7 @@ import dev.ebb.cluster.io.Disk;
 import dev.ebb.cluster.io.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
 import java.nio.file.NoSuchFileException;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +14,12 @@ public final class LocalFile {
   private final Disk disk;
   private final String fileName;
   private @Nullable DiskFile file;
+
+  /** Changes when the file is closed for good, which invalidates the handles so far. */
+  private int generation;
+
+  private int accessCount;
+  private boolean wasAccessed;
   private boolean exists;
   private boolean isObsolete;
   private int referenceCount;
@@ -24,13 +31,13 @@ public final class LocalFile {
     this.exists = exists;
   }
 
-  /** Returns the open file, and creates it if it is absent. The caller must not close it. */
+  /** Returns the file, and creates it if it is absent. The caller need not close it. */
   public synchronized DiskFile open() throws IOException {
-    if (file == null) {
+    if (!exists) {
       file = disk.open(fileName);
       exists = true;
     }
-    return file;
+    return new Handle(generation);
   }
 
   /** Fills {@code length} bytes of {@code target} from {@code position}, and returns them. */
@@ -89,7 +96,24 @@ public final class LocalFile {
     isObsolete |= referenceCount == 0;
   }
 
+  synchronized boolean isOpen() {
+    return file != null;
+  }
+
+  /** Frees the file descriptor until the next access, unless there was one since the last call. */
+  synchronized void closeIfIdle() throws IOException {
+    if (accessCount == 0 && !wasAccessed) {
+      closeDescriptor();
+    }
+    wasAccessed = false;
+  }
+
   synchronized void close() throws IOException {
+    generation++;
+    closeDescriptor();
+  }
+
+  private void closeDescriptor() throws IOException {
     if (file != null) {
       file.close();
       file = null;
@@ -109,5 +133,83 @@ public final class LocalFile {
       throw new NoSuchFileException(fileName);
     }
     return open();
+  }
+
+  private synchronized DiskFile beginAccess(int handleGeneration) throws IOException {
+    if (handleGeneration != generation) {
+      throw new ClosedChannelException();
+    }
+    if (file == null) {
+      file = disk.open(fileName);
+    }
+    accessCount++;
+    wasAccessed = true;
+    return file;
+  }
+
+  private synchronized void endAccess() {
+    accessCount--;
+  }
+
+  /** Holds a file descriptor only during each call, so that {@link #closeIfIdle} may free it. */
+  private final class Handle implements DiskFile {
+    private final int handleGeneration;
+
+    Handle(int handleGeneration) {
+      this.handleGeneration = handleGeneration;
+    }
+
+    @Override
+    public void read(ByteBuffer target, long position) throws IOException {
+      DiskFile open = beginAccess(handleGeneration);
+      try {
+        open.read(target, position);
+      } finally {
+        endAccess();
+      }
+    }
+
+    @Override
+    public boolean tryRead(ByteBuffer target, long position) throws IOException {
+      DiskFile open = beginAccess(handleGeneration);
+      try {
+        return open.tryRead(target, position);
+      } finally {
+        endAccess();
+      }
+    }
+
+    @Override
+    public long getSize() throws IOException {
+      DiskFile open = beginAccess(handleGeneration);
+      try {
+        return open.getSize();
+      } finally {
+        endAccess();
+      }
+    }
+
+    @Override
+    public void write(ByteBuffer source, long position) throws IOException {
+      DiskFile open = beginAccess(handleGeneration);
+      try {
+        open.write(source, position);
+      } finally {
+        endAccess();
+      }
+    }
+
+    @Override
+    public void sync() throws IOException {
+      DiskFile open = beginAccess(handleGeneration);
+      try {
+        open.sync();
+      } finally {
+        endAccess();
+      }
+    }
+
+    @Override
+    public void close() {}
   }
 }

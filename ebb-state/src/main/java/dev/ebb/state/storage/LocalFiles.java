@@ -18,6 +18,9 @@ public final class LocalFiles {
   private static final Logger LOG = LoggerFactory.getLogger(LocalFiles.class);
   private static final int MAX_OPEN_IDLE_TICK_COUNT = 60;
 
+  /** Beyond this, only the files that are being accessed stay open. Each task has several. */
+  static final int MAX_OPEN_FILE_COUNT = 1024;
+
   private final Disk disk;
   private final Background background;
   private final SortedMap<String, LocalFile> files = new TreeMap<>();
@@ -82,6 +85,7 @@ public final class LocalFiles {
     files.values().stream()
         .filter(file -> file.getIdleTickCount() == MAX_OPEN_IDLE_TICK_COUNT)
         .forEach(LocalFiles::closeFile);
+    limitOpenFiles();
     boolean freesSpace = unused.stream().anyMatch(LocalFile::exists);
     if (!unused.isEmpty()) {
       deleteFiles(unused, () -> {});
@@ -112,6 +116,22 @@ public final class LocalFiles {
   public static final class LowSpaceException extends IOException {
     LowSpaceException(long usableBytes, long requiredBytes) {
       super("disk has " + usableBytes + " usable bytes, needs " + requiredBytes);
+    }
+  }
+
+  private void limitOpenFiles() {
+    if (files.size() <= MAX_OPEN_FILE_COUNT) {
+      return;
+    }
+    List<LocalFile> openFiles = files.values().stream().filter(LocalFile::isOpen).toList();
+    if (openFiles.size() > MAX_OPEN_FILE_COUNT) {
+      for (LocalFile file : openFiles) {
+        try {
+          file.closeIfIdle();
+        } catch (IOException e) {
+          LOG.warn("Cannot close a state file: {}", e.toString());
+        }
+      }
     }
   }
 
