@@ -134,12 +134,13 @@ final class OverloadRelief {
   private @Nullable Candidate findBestCandidate(
       Incarnation source, WorkerReport report, double maxTargetLoad) {
     return report.tasks().stream()
+        .filter(task -> loads.getTaskLoad(task.task()) / report.coreCount() >= MIN_TASK_LOAD)
         .map(task -> Objects.requireNonNull(ownerships.getRecord(task.task())))
         .filter(record -> source.equals(record.owner()))
         .map(record -> new Route(record.task(), record.epoch(), source))
         .filter(migrations::isFreeToMove)
         .flatMap(route -> Stream.ofNullable(createCandidate(route, report.coreCount())))
-        .filter(move -> move.taskLoad >= MIN_TASK_LOAD && move.targetLoad <= maxTargetLoad)
+        .filter(move -> move.targetLoad <= maxTargetLoad)
         .max(Comparator.comparingDouble(move -> move.taskLoad * (1 - move.targetLoad)))
         .orElse(null);
   }

@@ -39,6 +39,9 @@ final class StandbyPlacement {
   /** Bounds the seeds that wait at one owner, so that each is sent within the timeout. */
   private static final int MAX_PENDING_COUNT = 8;
 
+  /** An owner of many tasks has small ones, and seeds that many times more of them at once. */
+  private static final int MAX_SEED_ROUND_COUNT = 16;
+
   /** After this time without a ready standby, a task tries another worker. */
   private static final long READY_TIMEOUT_NANOS = Duration.ofSeconds(60).toNanos();
 
@@ -147,7 +150,10 @@ final class StandbyPlacement {
     unready.stream()
         .filter(route -> !isPending(route))
         .sorted(Comparator.comparingDouble(route -> -reports.getTaskLoad(route.task())))
-        .limit(Math.max(MAX_PENDING_COUNT - pendingCount, 0))
+        .limit(
+            Math.max(
+                Math.max(MAX_PENDING_COUNT, routes.size() / MAX_SEED_ROUND_COUNT) - pendingCount,
+                0))
         .forEach(route -> placeStandby(route, spread));
     if (unready.isEmpty() && !routes.isEmpty()) {
       Route route = routes.get(loop.getRandom().nextInt(routes.size()));

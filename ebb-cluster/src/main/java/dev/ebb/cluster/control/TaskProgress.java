@@ -1,5 +1,6 @@
 package dev.ebb.cluster.control;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,14 @@ public record TaskProgress(
     @Nullable List<String> loadingTables) {
   public static final TaskProgress EMPTY =
       new TaskProgress(List.of(), List.of(), List.of(), List.of(), null);
+
+  TaskProgress clearNewRecords() {
+    var totals = new ArrayList<Output>(outputs.size());
+    for (Output output : outputs) {
+      totals.add(new Output(output.topic, output.totalRecords, 0));
+    }
+    return new TaskProgress(sources, watermarks, totals, counts, loadingTables);
+  }
 
   /** The records that the task has written to {@code topic}, in all and since its last report. */
   public record Output(String topic, long totalRecords, long newRecords) {}

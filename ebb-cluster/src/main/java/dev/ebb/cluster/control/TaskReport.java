@@ -1,6 +1,7 @@
 package dev.ebb.cluster.control;
 
 import dev.ebb.cluster.TaskId;
+import java.util.Collections;
 import java.util.List;
 
 /**
@@ -89,6 +90,27 @@ public record TaskReport(
         isBackpressured,
         deadLetterCount,
         progress,
+        footprint);
+  }
+
+  /** Returns the report of a later interval in which nothing has been counted. */
+  public TaskReport clearCounts() {
+    return new TaskReport(
+        task,
+        phase,
+        detail,
+        0,
+        0,
+        0,
+        0,
+        0,
+        Collections.nCopies(sentRecords.size(), 0L),
+        backlogRecords,
+        stateBytes,
+        cachedBytes,
+        isBackpressured,
+        deadLetterCount,
+        progress.clearNewRecords(),
         footprint);
   }
 

@@ -40,7 +40,7 @@ public final class OwnershipTable {
   private final SortedMap<TaskId, Ownership> records = new TreeMap<>();
 
   /** For each log that a record refers to, the first entry that each task needs. */
-  private final Map<Incarnation, Map<TaskId, Long>> neededIndexes = new HashMap<>();
+  private final Map<Incarnation, NeededIndexes> neededIndexes = new HashMap<>();
 
   private final SortedMap<TaskId, Route> changedRoutes = new TreeMap<>();
   private final SortedMap<TaskId, Ownership> changedRecords = new TreeMap<>();
@@ -97,14 +97,14 @@ public final class OwnershipTable {
 
   /** Returns whether each task that needs {@code writer}'s log has also had a fenced owner. */
   boolean haveAllSuccessorsFailed(Incarnation writer) {
-    return neededIndexes.getOrDefault(writer, Map.of()).keySet().stream()
+    return neededIndexes.getOrDefault(writer, new NeededIndexes()).getTasks().stream()
         .map(task -> Objects.requireNonNull(records.get(task)).ranges())
         .allMatch(ranges -> ranges.stream().map(LogRange::writer).anyMatch(membership::isFenced));
   }
 
   /** Returns the ranges of all records in {@code writer}'s log. */
   List<LogRange> listNeededRanges(Incarnation writer) {
-    return neededIndexes.getOrDefault(writer, Map.of()).keySet().stream()
+    return neededIndexes.getOrDefault(writer, new NeededIndexes()).getTasks().stream()
         .flatMap(task -> Objects.requireNonNull(records.get(task)).ranges().stream())
         .filter(range -> range.writer().equals(writer))
         .toList();
@@ -314,11 +314,11 @@ public final class OwnershipTable {
     if (isTruncationSuspended) {
       return;
     }
-    Map<TaskId, Long> indexes = neededIndexes.get(writer);
+    NeededIndexes indexes = neededIndexes.get(writer);
     if (indexes == null && membership.isFenced(writer)) {
       logs.deleteLog(writer); // A fenced writer gets no task, so this log needs no seal.
     } else {
-      logs.truncate(writer, indexes == null ? LogRange.OPEN : Collections.min(indexes.values()));
+      logs.truncate(writer, indexes == null ? LogRange.OPEN : indexes.getFirstIndex());
     }
   }
 
@@ -386,10 +386,10 @@ public final class OwnershipTable {
 
   private void replace(Ownership previous, Ownership record) {
     for (LogRange range : previous.ranges()) {
-      Map<TaskId, Long> indexes = neededIndexes.get(range.writer());
+      NeededIndexes indexes = neededIndexes.get(range.writer());
       if (indexes != null) {
-        indexes.remove(record.task());
-        if (indexes.isEmpty()) {
+        indexes.removeTask(record.task());
+        if (indexes.getTasks().isEmpty()) {
           neededIndexes.remove(range.writer());
         }
       }
@@ -403,8 +403,8 @@ public final class OwnershipTable {
     changedRecords.put(record.task(), record);
     for (LogRange range : record.ranges()) {
       neededIndexes
-          .computeIfAbsent(range.writer(), _ -> new HashMap<>())
-          .merge(record.task(), range.startIndex(), Math::min);
+          .computeIfAbsent(range.writer(), _ -> new NeededIndexes())
+          .addRange(record.task(), range.startIndex());
     }
   }
 

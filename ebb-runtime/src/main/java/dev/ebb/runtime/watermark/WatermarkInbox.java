@@ -30,6 +30,16 @@ public final class WatermarkInbox {
     return hasNewEventTime || (hasChanged && isConfirmationAwaited(timeMs));
   }
 
+  /**
+   * Returns from when a block would take watermarks, or would confirm a time if it is a source's.
+   */
+  public long findDueTimeMs(boolean isSource) {
+    if (hasNewEventTime) {
+      return 0;
+    }
+    return hasChanged || isSource ? latest.awaitedTimeMs() : Long.MAX_VALUE;
+  }
+
   /** Returns the watermarks for a block that opens at {@code timeMs}, which may be none. */
   public List<LinkWatermark> takeWatermarks(long timeMs) {
     if (!hasWatermarks(timeMs)) {

@@ -61,6 +61,11 @@ public final class BacklogLimit {
     }
   }
 
+  /** Returns whether further ticks without a queue or a congestion would change nothing. */
+  public boolean isRelaxed() {
+    return !isActive && windowRecordCount == MAX_WINDOW_RECORDS;
+  }
+
   public boolean isReachedBy(long queuedRecordCount) {
     return queuedRecordCount >= Math.min(windowRecordCount, getActiveLimit());
   }

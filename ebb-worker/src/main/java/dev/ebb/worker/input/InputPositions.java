@@ -4,7 +4,8 @@ import dev.ebb.cluster.TaskId;
 import dev.ebb.worker.format.Discontinuity;
 import dev.ebb.worker.format.Input;
 import dev.ebb.worker.format.TaskSnapshot;
-import it.unimi.dsi.fastutil.longs.LongArrays;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -20,8 +21,8 @@ public final class InputPositions {
 
   private final ProducerTable producers;
 
-  /** By the source's chain and shard. */
-  private long[][] nextSequences = {};
+  /** By the source's chain and shard. With many shards, most pairs of tasks have no channel. */
+  private final Long2LongMap nextSequences = new Long2LongOpenHashMap(0);
 
   public InputPositions(TaskSnapshot snapshot, ProducerArchive archive) {
     producers = new ProducerTable(snapshot, archive);
@@ -29,7 +30,7 @@ public final class InputPositions {
   }
 
   public Verdict classify(Input.Slice slice, boolean isOldest) {
-    long nextSequence = getSequences(slice.source())[slice.source().shard()];
+    long nextSequence = nextSequences.get(toKey(slice.source()));
     if (slice.sequence() == nextSequence) {
       return Verdict.NEXT;
     }
@@ -64,33 +65,21 @@ public final class InputPositions {
   }
 
   public List<TaskSnapshot.SourcePosition> listSources() {
-    var sources = new ArrayList<TaskSnapshot.SourcePosition>();
-    for (int chain = 0; chain < nextSequences.length; chain++) {
-      for (int shard = 0; shard < nextSequences[chain].length; shard++) {
-        if (nextSequences[chain][shard] > 0) {
-          sources.add(
-              new TaskSnapshot.SourcePosition(
-                  new TaskId(chain, shard), nextSequences[chain][shard]));
-        }
-      }
+    long[] keys = nextSequences.keySet().toLongArray();
+    Arrays.sort(keys);
+    var sources = new ArrayList<TaskSnapshot.SourcePosition>(keys.length);
+    for (long key : keys) {
+      var source = new TaskId((int) (key >>> Integer.SIZE), (int) key);
+      sources.add(new TaskSnapshot.SourcePosition(source, nextSequences.get(key)));
     }
     return sources;
   }
 
   private void setNextSequence(TaskId source, long nextSequence) {
-    getSequences(source)[source.shard()] = nextSequence;
+    nextSequences.put(toKey(source), nextSequence);
   }
 
-  /** Returns the numbers of the source's chain, extended to include its shard. */
-  private long[] getSequences(TaskId source) {
-    int chain = source.chain();
-    while (chain >= nextSequences.length) {
-      nextSequences = Arrays.copyOf(nextSequences, nextSequences.length + 1);
-      nextSequences[nextSequences.length - 1] = LongArrays.EMPTY_ARRAY;
-    }
-    if (source.shard() >= nextSequences[chain].length) {
-      nextSequences[chain] = LongArrays.grow(nextSequences[chain], source.shard() + 1);
-    }
-    return nextSequences[chain];
+  private static long toKey(TaskId source) {
+    return (long) source.chain() << Integer.SIZE | source.shard();
   }
 }

@@ -14,7 +14,6 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A task's channels to other tasks. They share one limit, so a dead target uses up only the room
@@ -47,7 +46,7 @@ public final class Outbox {
   private final List<Channel> channels = new ArrayList<>();
   private final OpenHandoffs openHandoffs = new OpenHandoffs();
   private final List<Mark> deferredAcknowledgements = new ArrayList<>();
-  private @Nullable Channel[][] channelsByTarget = {};
+  private ChannelIndex[] channelsByTarget = {};
   private boolean[] carriesIngressByChain = {};
   private long[] recordCountsByChain = {};
   private long[] bytesByChain = {};
@@ -96,14 +95,15 @@ public final class Outbox {
   /** Makes room for the chains and links that {@code layout} adds. */
   public void adoptLayout(Layout layout) {
     int chainCount = layout.chains().size();
-    channelsByTarget = new Channel[chainCount][0];
+    channelsByTarget = new ChannelIndex[chainCount];
+    Arrays.fill(channelsByTarget, new ChannelIndex(0));
     carriesIngressByChain = new boolean[chainCount];
     recordCountsByChain = Arrays.copyOf(recordCountsByChain, chainCount);
     bytesByChain = Arrays.copyOf(bytesByChain, chainCount);
     for (Layout.Link link : layout.links()) {
       if (canSend(task.chain(), link)) {
         channelsByTarget[link.targetChain()] =
-            new Channel[layout.getShardCount(link.targetChain())];
+            new ChannelIndex(layout.getShardCount(link.targetChain()));
         carriesIngressByChain[link.targetChain()] |=
             link.carriesIngress() && link.sourceChain() == task.chain();
       }
@@ -134,7 +134,7 @@ public final class Outbox {
 
   public void skipAhead() {
     for (int chain = 0; chain < channelsByTarget.length; chain++) {
-      for (int shard = 0; shard < channelsByTarget[chain].length; shard++) {
+      for (int shard = 0; shard < channelsByTarget[chain].getShardCount(); shard++) {
         getChannel(chain, shard).skipAhead();
       }
     }
@@ -332,7 +332,7 @@ public final class Outbox {
   }
 
   private Channel getChannel(int targetChain, int targetShard) {
-    Channel channel = channelsByTarget[targetChain][targetShard];
+    Channel channel = channelsByTarget[targetChain].findChannel(targetShard);
     return channel != null
         ? channel
         : openChannel(
@@ -347,6 +347,6 @@ public final class Outbox {
   }
 
   private void indexChannel(Channel channel) {
-    channelsByTarget[channel.getTarget().chain()][channel.getTarget().shard()] = channel;
+    channelsByTarget[channel.getTarget().chain()].addChannel(channel);
   }
 }

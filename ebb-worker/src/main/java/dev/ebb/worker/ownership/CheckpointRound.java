@@ -76,10 +76,10 @@ final class CheckpointRound {
 
   /** Uploads and commits, once every task has appended its state or is closed. */
   void uploadIfComplete() {
-    flushingTasks.removeIf(OwnedTask::isClosed);
-    if (phase != Phase.FLUSHING || !flushingTasks.isEmpty()) {
+    if (phase != Phase.FLUSHING || !flushingTasks.stream().allMatch(OwnedTask::isClosed)) {
       return;
     }
+    flushingTasks.clear();
     phase = Phase.COMMITTING;
     if (entries.isEmpty()) {
       bundle.releaseSections();
@@ -146,12 +146,13 @@ final class CheckpointRound {
             outcome -> {
               if (outcome.isAccepted()) {
                 batch.forEach(commit -> finishCommit(commit, /* isAccepted= */ true));
-                collector.deleteReleasedBundles();
+                deleteBundlesIfFinished();
               } else if (batch.size() == 1) {
                 checkRejection(batch.getFirst());
               } else {
                 // Those that have taken effect are accepted again.
-                batch.forEach(commit -> submitCommits(List.of(commit)));
+                submitCommits(batch.subList(0, batch.size() / 2));
+                submitCommits(batch.subList(batch.size() / 2, batch.size()));
               }
             });
   }
@@ -166,11 +167,19 @@ final class CheckpointRound {
         .loop()
         .whenSucceeded(
             worker.control().describeTask(command.task()),
-            record ->
-                finishCommit(
-                    commit,
-                    !Objects.equals(command.checkpoint(), command.parent())
-                        && Objects.equals(command.checkpoint(), record.checkpoint())));
+            record -> {
+              finishCommit(
+                  commit,
+                  !Objects.equals(command.checkpoint(), command.parent())
+                      && Objects.equals(command.checkpoint(), record.checkpoint()));
+              deleteBundlesIfFinished();
+            });
+  }
+
+  private void deleteBundlesIfFinished() {
+    if (isFinished()) {
+      collector.deleteReleasedBundles();
+    }
   }
 
   private void finishCommit(Commit commit, boolean isAccepted) {

@@ -3,6 +3,7 @@ package dev.ebb.worker.ownership;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.background.BackgroundJob;
 import dev.ebb.cluster.background.BackgroundScheduler.Priority;
+import dev.ebb.worker.task.ScanPacer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -46,6 +47,7 @@ final class CheckpointScheduler {
 
   private final List<CheckpointRound> closedRounds = new ArrayList<>();
   private @Nullable CheckpointRound openRound;
+  private final ScanPacer scans = new ScanPacer();
   private long roundCount;
   private long startNanos;
   private long memberChangeNanos;
@@ -91,14 +93,17 @@ final class CheckpointScheduler {
 
   void tick(long nowNanos) {
     pendingCaptures.removeIf(checkpointer -> checkpointer.getOwnedTask().isClosed());
-    checkpointers.removeIf(checkpointer -> checkpointer.getOwnedTask().isClosed());
+    boolean isScanDue = scans.tryStartScan(checkpointers.size());
+    if (isScanDue) {
+      checkpointers.removeIf(checkpointer -> checkpointer.getOwnedTask().isClosed());
+    }
     if (nowNanos - startNanos > BLOCK_END_TIMEOUT_NANOS) {
       awaitedTasks.clear();
     }
     closeRoundIfCaptured();
     closedRounds.removeIf(CheckpointRound::isFinished);
     closedRounds.forEach(CheckpointRound::uploadIfComplete);
-    if (closedRounds.isEmpty() && awaitedTasks.isEmpty() && isRoundDue(nowNanos)) {
+    if (isScanDue && closedRounds.isEmpty() && awaitedTasks.isEmpty() && isRoundDue(nowNanos)) {
       startRound(nowNanos);
     }
     collector.startProbeIfDue(nowNanos);

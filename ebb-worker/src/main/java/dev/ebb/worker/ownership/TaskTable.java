@@ -9,6 +9,7 @@ import dev.ebb.cluster.metadata.Command;
 import dev.ebb.cluster.metadata.Command.AdvanceOpenRanges.TaskEpoch;
 import dev.ebb.log.recovery.PrefetchBudget;
 import dev.ebb.worker.task.Task;
+import dev.ebb.worker.task.TaskTicks;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashSet;
@@ -33,20 +34,28 @@ public final class TaskTable implements AutoCloseable {
 
   private static final long MAX_PREFETCHED_BYTES = 64 << 20;
 
+  /** With more tasks, the nearly idle ones take turns at being measured. */
+  private static final int MEASURED_TASKS_PER_REPORT = 128;
+
+  private static final int MAX_REPORT_PERIOD = 8;
+
   private final WorkerServices worker;
   private final PrefetchBudget prefetchBudget = new PrefetchBudget(MAX_PREFETCHED_BYTES);
   private final Map<TaskId, OwnedTask> tasks = new LinkedHashMap<>();
   private final Map<TaskId, TaskRecovery> recoveries = new LinkedHashMap<>();
   private final Map<TaskId, TaskRecovery> speculativeRecoveries = new LinkedHashMap<>();
   private final Set<TaskId> tasksAwaitingOutcome = new HashSet<>();
+  private final TaskTicks ticks;
   private final CheckpointScheduler checkpoints;
   private Promotion.Source standbys = _ -> null;
   private long rangeAdvanceNanos;
+  private long reportCount;
   private boolean isAdvancingRanges;
   private boolean isClosed;
 
   public TaskTable(WorkerServices worker, Duration checkpointInterval) {
     this.worker = worker;
+    ticks = new TaskTicks(worker.taskServices());
     checkpoints = new CheckpointScheduler(worker, checkpointInterval, tasks::containsKey);
     rangeAdvanceNanos = worker.loop().getNanoTime();
   }
@@ -79,12 +88,7 @@ public final class TaskTable implements AutoCloseable {
 
   /** Returns the longest time that a running task's block has waited for the CPU. */
   public Duration getQueueDelay() {
-    long nowMs = worker.loop().getWallTimeMs();
-    long delayMs = 0;
-    for (OwnedTask owned : tasks.values()) {
-      delayMs = Math.max(delayMs, owned.getTask().getQueueDelayMs(nowMs));
-    }
-    return Duration.ofMillis(delayMs);
+    return ticks.findQueueDelay(worker.loop().getWallTimeMs());
   }
 
   public boolean hasTaskOfChain(int chain) {
@@ -109,6 +113,7 @@ public final class TaskTable implements AutoCloseable {
 
   private void add(OwnedTask owned) {
     tasks.put(owned.getTask().getId(), owned);
+    ticks.addTask(owned.getTask());
     checkpoints.addTask(owned);
   }
 
@@ -189,10 +194,7 @@ public final class TaskTable implements AutoCloseable {
 
   public void tick() {
     worker.taskServices().limits().setTaskCount(tasks.size());
-    long nowMs = worker.loop().getWallTimeMs();
-    for (OwnedTask owned : tasks.values()) {
-      owned.getTask().tick(nowMs);
-    }
+    ticks.tick(worker.loop().getWallTimeMs());
     long nowNanos = worker.loop().getNanoTime();
     checkpoints.tick(nowNanos);
     if (!isAdvancingRanges && nowNanos - rangeAdvanceNanos >= RANGE_ADVANCE_INTERVAL_NANOS) {
@@ -203,7 +205,11 @@ public final class TaskTable implements AutoCloseable {
 
   public List<TaskReport> takeReports() {
     var reports = new LinkedHashMap<TaskId, TaskReport>();
-    tasks.forEach((id, owned) -> reports.put(id, owned.getTask().takeReport()));
+    int period = Math.clamp(tasks.size() / MEASURED_TASKS_PER_REPORT, 1, MAX_REPORT_PERIOD);
+    reportCount++;
+    tasks.forEach(
+        (id, owned) ->
+            reports.put(id, owned.getTask().takeReport((reportCount + id.shard()) % period != 0)));
     List<TaskId> backpressuredTasks =
         reports.values().stream()
             .filter(TaskReport::isBackpressured)

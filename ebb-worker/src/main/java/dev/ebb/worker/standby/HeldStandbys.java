@@ -12,6 +12,7 @@ import dev.ebb.state.ChangeFeed;
 import dev.ebb.worker.ownership.Promotion;
 import dev.ebb.worker.ownership.TaskTable;
 import dev.ebb.worker.ownership.WorkerServices;
+import dev.ebb.worker.task.ScanPacer;
 import dev.ebb.worker.warmup.WarmUpController;
 import java.time.Duration;
 import java.util.HashMap;
@@ -42,6 +43,7 @@ final class HeldStandbys implements Receiver<StandbyMessage>, Standby.Holder {
   private final ChainWarmUps chainWarmUps;
   private final Map<TaskId, Standby> standbys = new LinkedHashMap<>();
   private final Map<StreamKey, Standby> standbysByStream = new HashMap<>();
+  private final ScanPacer scans = new ScanPacer();
   private List<Route> reportedSources = List.of();
 
   HeldStandbys(
@@ -65,6 +67,9 @@ final class HeldStandbys implements Receiver<StandbyMessage>, Standby.Holder {
 
   /** Drops the standbys whose tasks have another owner, and reports the others. */
   void tick() {
+    if (!scans.tryStartScan(standbys.size())) {
+      return;
+    }
     for (Standby standby : List.copyOf(standbys.values())) {
       if (isObsolete(standby.getSource())) {
         standby.closeUnlessClaiming("the task has another owner");

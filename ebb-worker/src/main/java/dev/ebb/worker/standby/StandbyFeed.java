@@ -121,6 +121,7 @@ public final class StandbyFeed implements OwnedTask.CheckpointObserver {
   /** Asks the holder to get ready for the task, and sends all deltas without delay from now on. */
   public void startMigration(Listener listener) {
     migration = listener;
+    link.markBusy(this);
     if (closeReason != null) {
       listener.onClosed(closeReason);
     } else if (sender != null) {
@@ -244,7 +245,22 @@ public final class StandbyFeed implements OwnedTask.CheckpointObserver {
     return migration != null;
   }
 
-  void tick(boolean isCutDue) {
+  boolean hasTaskLeft() {
+    return owned.isClosed();
+  }
+
+  /** Returns whether ticks have nothing to do until the next cut or migration. */
+  boolean isIdle() {
+    return closeReason != null || (isSeeded && migration == null && cuts.isEmpty());
+  }
+
+  void requestPeriodicCut() {
+    if (isActive() && sender != null && cuts.isEmpty() && allowsPeriodicCuts()) {
+      requestCut();
+    }
+  }
+
+  void tick() {
     if (owned.isClosed()) {
       if (migration == null) {
         close("the task has left");
@@ -252,9 +268,6 @@ public final class StandbyFeed implements OwnedTask.CheckpointObserver {
     } else if (migration == null && cuts.getAgeNanos() > MAX_LAG_NANOS) {
       close("the standby lags by over " + MAX_LAG_NANOS / 1_000_000_000 + " s");
     } else if (sender != null) {
-      if (isCutDue && cuts.isEmpty() && allowsPeriodicCuts()) {
-        requestCut();
-      }
       cuts.commitOverdueBlocks();
       advance();
     }
@@ -349,6 +362,7 @@ public final class StandbyFeed implements OwnedTask.CheckpointObserver {
     long number = getSender().cutDelta(isCapture);
     cutBlockNumber = snapshot.getFirstUnprocessedBlockNumber();
     cutEpoch = owned.getEpoch();
+    link.markBusy(this);
     cuts.addCut(number, Cut.of(owned, snapshot, services.worker().taskServices().groupCommit()));
     return number;
   }

@@ -7,6 +7,7 @@ import dev.ebb.state.ChangeFeed;
 import dev.ebb.worker.ownership.OwnedTask;
 import dev.ebb.worker.ownership.TaskTable;
 import dev.ebb.worker.ownership.WorkerServices;
+import dev.ebb.worker.task.ScanPacer;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -34,6 +35,7 @@ public final class StandbyFeeds {
   private final SequencedMap<Incarnation, StandbyLink> links = new LinkedHashMap<>();
   private final Map<TaskId, StandbyFeed> feeds = new HashMap<>();
   private final Map<TaskId, Backoff> backoffs = new HashMap<>();
+  private final ScanPacer assignmentScans = new ScanPacer();
   private Map<TaskId, Incarnation> assignedWorkers = new TreeMap<>();
 
   /** A leader that keeps no standbys sends no assignments. */
@@ -76,12 +78,15 @@ public final class StandbyFeeds {
         .removeIf(task -> !Objects.equals(workersByTask.get(task), assignedWorkers.get(task)));
     assignedWorkers = new TreeMap<>(workersByTask);
     keepsStandbys = true;
+    assignmentScans.requestScan();
   }
 
   void tick() {
     long nowNanos = worker.loop().getNanoTime();
     services.budget().refillBytes(nowNanos);
-    assignedWorkers.forEach((task, holder) -> followAssignment(task, holder, nowNanos));
+    if (assignmentScans.tryStartScan(assignedWorkers.size())) {
+      assignedWorkers.forEach((task, holder) -> followAssignment(task, holder, nowNanos));
+    }
     for (StandbyLink link : List.copyOf(links.values())) {
       if (link.isUsed() && worker.control().findLiveMember(link.getHolder()) != null) {
         link.tick(nowNanos);

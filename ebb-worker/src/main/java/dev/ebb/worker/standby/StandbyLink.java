@@ -6,10 +6,14 @@ import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.Receiver;
 import dev.ebb.cluster.metadata.Member;
 import dev.ebb.worker.ownership.WorkerServices;
+import dev.ebb.worker.task.ScanPacer;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** An owner's connection to one worker, which carries the feeds of all its standbys there. */
 final class StandbyLink implements Receiver<StandbyMessage> {
@@ -22,9 +26,14 @@ final class StandbyLink implements Receiver<StandbyMessage> {
    */
   private static final long CUT_EXECUTION_NANOS = Duration.ofMillis(300).toNanos();
 
+  private static final int MAX_CUTS_PER_TICK = 24;
+
   private final Incarnation holder;
   private final Connection<StandbyMessage> connection;
   private final Map<Long, StandbyFeed> feeds = new LinkedHashMap<>();
+  private final Set<StandbyFeed> busyFeeds = new LinkedHashSet<>();
+  private final ArrayDeque<StandbyFeed> feedsToCut = new ArrayDeque<>();
+  private final ScanPacer scans = new ScanPacer();
   private long streamCount;
   private long cutNanos;
   private long uncutExecutionNanos;
@@ -61,23 +70,36 @@ final class StandbyLink implements Receiver<StandbyMessage> {
     connection.send(message);
   }
 
-  /** All feeds cut at the same tick, so that their deltas leave in one burst. */
+  /** Has {@code feed} get every tick until it is idle. */
+  void markBusy(StandbyFeed feed) {
+    busyFeeds.add(feed);
+  }
+
+  /** The feeds cut together, so that their deltas leave in one burst, but stall no wave. */
   void tick(long nowNanos) {
-    for (StandbyFeed feed : feeds.values()) {
-      uncutExecutionNanos += feed.takeExecutionNanos();
+    if (scans.tryStartScan(feeds.size())) {
+      for (StandbyFeed feed : feeds.values()) {
+        uncutExecutionNanos += feed.takeExecutionNanos();
+        if (feed.hasTaskLeft()) {
+          markBusy(feed);
+        }
+      }
     }
     boolean isCutDue =
         nowNanos - cutNanos
             >= (uncutExecutionNanos < CUT_EXECUTION_NANOS
                 ? MAX_CUT_INTERVAL_NANOS
                 : MIN_CUT_INTERVAL_NANOS);
-    if (isCutDue) {
+    if (isCutDue && feedsToCut.isEmpty()) {
+      feedsToCut.addAll(feeds.values());
       cutNanos = nowNanos;
       uncutExecutionNanos = 0;
     }
-    for (StandbyFeed feed : List.copyOf(feeds.values())) {
-      feed.tick(isCutDue);
+    for (int count = 0; count < MAX_CUTS_PER_TICK && !feedsToCut.isEmpty(); count++) {
+      feedsToCut.removeFirst().requestPeriodicCut();
     }
+    List.copyOf(busyFeeds).forEach(StandbyFeed::tick);
+    busyFeeds.removeIf(StandbyFeed::isIdle);
   }
 
   @Override

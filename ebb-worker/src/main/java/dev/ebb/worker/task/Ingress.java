@@ -138,6 +138,10 @@ final class Ingress {
     }
   }
 
+  boolean isEmpty() {
+    return waiting.isEmpty() && unprocessed.isEmpty() && inTransit.isEmpty();
+  }
+
   /** A spilled batch could not be acknowledged, since its records' keys are not known yet. */
   boolean canAdmitBatch() {
     return task.hasCapacity()

@@ -1,15 +1,22 @@
 package dev.ebb.worker.task;
 
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 
 /** Blocks that are sealed together, and logged in one entry once they have been processed. */
 final class Round {
   private final Map<Task, Long> endBlockNumbers = new LinkedHashMap<>();
+
+  /** A superset of the tasks with unprocessed blocks, so that no check passes the finished ones. */
+  private final Set<Task> unfinishedTasks = new LinkedHashSet<>();
+
   private final List<Runnable> callbacks = new ArrayList<>();
   private long sizeBytes;
   private long logDeadlineNanos = Long.MAX_VALUE;
@@ -18,6 +25,7 @@ final class Round {
   /** Includes the blocks that {@code task} has so far, which have grown by {@code addedBytes}. */
   void addTask(Task task, int addedBytes) {
     endBlockNumbers.put(task, task.getNextBlockNumber());
+    unfinishedTasks.add(task);
     sizeBytes += addedBytes;
   }
 
@@ -34,6 +42,7 @@ final class Round {
 
   void mergeRound(Round later) {
     endBlockNumbers.putAll(later.endBlockNumbers);
+    unfinishedTasks.addAll(later.unfinishedTasks);
     callbacks.addAll(later.callbacks);
     sizeBytes += later.sizeBytes;
     logDeadlineNanos = Math.min(logDeadlineNanos, later.logDeadlineNanos);
@@ -43,10 +52,9 @@ final class Round {
   /** Returns a round of the blocks that have not been processed yet. */
   Round copyUnfinishedPart() {
     var part = new Round();
-    part.endBlockNumbers.putAll(endBlockNumbers);
-    part.endBlockNumbers
-        .entrySet()
-        .removeIf(entry -> !entry.getKey().hasUnprocessedBlockBefore(entry.getValue()));
+    unfinishedTasks.removeIf(this::isFinished);
+    part.unfinishedTasks.addAll(unfinishedTasks);
+    unfinishedTasks.forEach(task -> part.endBlockNumbers.put(task, endBlockNumbers.get(task)));
     return part;
   }
 
@@ -77,12 +85,18 @@ final class Round {
 
   /** Returns whether a task that meets {@code condition} has an unprocessed block of this round. */
   boolean hasUnfinishedTask(Predicate<Task> condition) {
-    for (var entry : endBlockNumbers.entrySet()) {
-      Task task = entry.getKey();
-      if (task.hasUnprocessedBlockBefore(entry.getValue()) && condition.test(task)) {
+    for (Iterator<Task> tasks = unfinishedTasks.iterator(); tasks.hasNext(); ) {
+      Task task = tasks.next();
+      if (isFinished(task)) {
+        tasks.remove();
+      } else if (condition.test(task)) {
         return true;
       }
     }
     return false;
+  }
+
+  private boolean isFinished(Task task) {
+    return !task.hasUnprocessedBlockBefore(Objects.requireNonNull(endBlockNumbers.get(task)));
   }
 }

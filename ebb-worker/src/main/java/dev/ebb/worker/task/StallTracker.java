@@ -104,6 +104,17 @@ final class StallTracker {
     }
   }
 
+  /** Returns whether the task could admit a batch at the last update. */
+  boolean wasAvailable() {
+    return updateTimeMs != 0 && availableTimeMs == updateTimeMs;
+  }
+
+  /** Notes that the task has been available, without updates, until {@code timeMs}. */
+  void recordIdleTime(long timeMs) {
+    updateTimeMs = Math.max(updateTimeMs, timeMs);
+    availableTimeMs = updateTimeMs;
+  }
+
   void recordRefusal(long producerId) {
     listProducer(
         refusedProducerIds,

@@ -58,6 +58,7 @@ public final class TableFlusher {
 
   /** Takes a request to this task, which must be running. */
   public void onRequest(Request request, Runnable onFlushed) {
+    task.wakeUp();
     ReceivedRequest received = receivedBySource.get(request.source);
     if (received == null || !received.request.equals(request)) {
       received = new ReceivedRequest(request, inbox.getNextBlockNumber());
@@ -75,6 +76,10 @@ public final class TableFlusher {
       flushedEndsByTarget.put(request.target, sent.endSequence);
       task.advance();
     }
+  }
+
+  boolean hasRequests() {
+    return !receivedBySource.isEmpty();
   }
 
   void answerRequests() {

@@ -26,6 +26,7 @@ import dev.ebb.worker.task.TaskLifecycle.Phase;
 import dev.ebb.worker.topic.ProduceResult;
 import dev.ebb.worker.topic.ProducerBatch;
 import dev.ebb.worker.trace.TaskTracer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -38,6 +39,11 @@ import org.jspecify.annotations.Nullable;
  * leaves once they are durable, because a replay would then cause the same, or notice.
  */
 public final class Task {
+  /** Bounds the delay of whatever changes without waking the task. */
+  private static final long MAX_SLEEP_MS = 10_000;
+
+  private static final long MAX_DEFERRED_EXECUTION_NANOS = Duration.ofMillis(5).toNanos();
+
   private final TaskId id;
   private final TaskServices services;
   private final TaskState state;
@@ -70,6 +76,13 @@ public final class Task {
 
   private long checkpointedBlockNumber = -1;
   private long admittedBytes;
+
+  /** Ticks before this time have nothing to do. It is 0 while the task is awake. */
+  private long sleepEndMs;
+
+  private long skippedTickMs;
+  private @Nullable TaskReport idleReport;
+  private long executorWakeupTimeMs;
   private long reportedExecutionNanos;
 
   /** Creates a task that expects the rest of its log through {@link #getReplay}. */
@@ -106,7 +119,10 @@ public final class Task {
         new Replay(id, lifecycle, inbox, positions, outputs, callGuard, this::scheduleExecution);
     calls = new TaskCalls(this, services, binding);
     execution = new TaskExecution(this, services, state, inbox, outbox, binding);
-    watermarks = new TaskWatermarks(new WatermarkPublisher(outbox, services.loop()::getNanoTime));
+    watermarks =
+        new TaskWatermarks(
+            new WatermarkPublisher(outbox, services.loop()::getNanoTime),
+            this::limitSleepForWatermarks);
     inbox.setFirstInputs(this::takeFirstInputs);
     hasQueuedOutputs = BoundedOutput.hasQueueTable(snapshot.tableNames());
     hasUnfinishedWork = hasQueuedOutputs;
@@ -151,6 +167,10 @@ public final class Task {
 
   public boolean isRunning() {
     return lifecycle.getPhase() == Phase.RUNNING;
+  }
+
+  boolean isClosed() {
+    return lifecycle.getPhase() == Phase.CLOSED;
   }
 
   public boolean isStopped() {
@@ -220,11 +240,13 @@ public final class Task {
 
   /** Adopts the chains of the current version, before any of its code runs. */
   public void adoptLayout() {
+    idleReport = null;
     outbox.adoptLayout(services.versions().getLayout());
   }
 
   /** Runs all blocks that have not begun with the current version. */
   public void upgradeVersion() {
+    wakeUp();
     execution.setVersion(services.versions().getLayout().version());
     sealBlock();
   }
@@ -241,6 +263,7 @@ public final class Task {
 
   /** Offers a producer's batch to a task that {@link #isServing}. */
   public void offerBatch(ProducerBatch batch, Consumer<ProduceResult> callback) {
+    wakeUp();
     ingress.offer(batch, callback);
   }
 
@@ -249,7 +272,8 @@ public final class Task {
   }
 
   /** Prepares for a group commit: retries waiting batches, and logs the time if a timer is due. */
-  public void tick(long nowMs) {
+  void tick(long nowMs) {
+    wakeUp();
     ingress.advance();
     calls.advance();
     if (watermarks.getRequiredVersion() > getVersion() && isRunning()) {
@@ -282,12 +306,61 @@ public final class Task {
         inbox.open(nowMs);
       }
       services.groupCommit().onEmptyBlockOpened(this, isSource());
+    } else if (ingress.canAdmitBatch()) {
+      sleepIfIdle(nowMs);
+    }
+  }
+
+  /** Returns false if the task needs the tick at {@code nowMs}. */
+  boolean trySkipTick(long nowMs) {
+    if (nowMs >= sleepEndMs) {
+      return false;
+    }
+    skippedTickMs = nowMs;
+    return true;
+  }
+
+  /** Ends a sleep. It must precede every change that a tick may have to act on. */
+  void wakeUp() {
+    if (sleepEndMs != 0) {
+      sleepEndMs = 0;
+      stalls.recordIdleTime(skippedTickMs);
+    }
+  }
+
+  private void sleepIfIdle(long nowMs) {
+    if (isRunning()
+        && inbox.peekUnprocessed() == null
+        && !hasUnfinishedWork
+        && binding.getVersion() == getVersion()
+        && ingress.isEmpty()
+        && !calls.hasQueues()
+        && !tableFlusher.hasRequests()
+        && !outbox.isThrottling()
+        && !outbox.isRetainingSlices()
+        && backlogLimit.isRelaxed()
+        && !(tracksProducers && stalls.hasUnloggedDisconnection())
+        && stalls.wasAvailable()
+        && inbox.readTimeMs(nowMs) == nowMs) {
+      // The tasks that fell asleep together must not wake together.
+      long maxEndMs = nowMs + MAX_SLEEP_MS - (id.shard() * 100L) % (MAX_SLEEP_MS / 2);
+      sleepEndMs = Math.max(1, Math.min(maxEndMs, executorWakeupTimeMs));
+      limitSleepForWatermarks();
+    }
+  }
+
+  private void limitSleepForWatermarks() {
+    if (sleepEndMs != 0 && watermarks.getRequiredVersion() > getVersion()) {
+      wakeUp();
+    } else if (sleepEndMs != 0 && watermarks.isUsed()) {
+      long blockTimeMs = watermarks.findNextBlockTimeMs(inbox.getBlockTimeMs(), isSource());
+      sleepEndMs = Math.clamp(blockTimeMs, 1, sleepEndMs);
     }
   }
 
   /** Returns the age of the oldest block, if it waits for nothing but the CPU, or else 0. */
   public long getQueueDelayMs(long nowMs) {
-    Block next = inbox.peekUnprocessed();
+    Block next = sleepEndMs == 0 ? inbox.peekUnprocessed() : null;
     return next != null && isRunning() && canProcess()
         ? inbox.readTimeMs(nowMs) - next.timeMs()
         : 0;
@@ -351,6 +424,7 @@ public final class Task {
   }
 
   public TransientState getTransientState() {
+    wakeUp();
     ingress.recordDelays();
     return new TransientState(
         callGuard.listRecordsToSkip(),
@@ -378,11 +452,13 @@ public final class Task {
 
   /** A suspended task keeps processing and sending, but admits no input and frees no slice. */
   public void setSuspended(boolean isSuspended) {
+    wakeUp();
     outbox.setRetainingSlices(isSuspended);
   }
 
   /** Stops admitting and processing until {@link #resume}, also in the middle of a block. */
   public void freeze() {
+    wakeUp();
     lifecycle.setPhase(Phase.FROZEN);
   }
 
@@ -393,6 +469,7 @@ public final class Task {
   }
 
   public void close() {
+    wakeUp();
     lifecycle.setPhase(Phase.CLOSED);
     ingress.redirectAll();
     execution.close();
@@ -401,8 +478,18 @@ public final class Task {
     getStore().close();
   }
 
-  /** Returns the measurements since the last call. */
-  public TaskReport takeReport() {
+  /**
+   * Returns the measurements since the last call.
+   *
+   * @param mayDefer whether a nearly idle task may leave them to a later report
+   */
+  public TaskReport takeReport(boolean mayDefer) {
+    if (mayDefer
+        && idleReport != null
+        && sleepEndMs != 0
+        && execution.getExecutionNanos() - reportedExecutionNanos < MAX_DEFERRED_EXECUTION_NANOS) {
+      return idleReport;
+    }
     long processedRecords = execution.takeRecordCount();
     long executionNanos = execution.getExecutionNanos();
     tracer.addKeySamples(callGuard.getKeySamples(), binding::describeKey);
@@ -437,6 +524,12 @@ public final class Task {
 
     admittedBytes = 0;
     reportedExecutionNanos = executionNanos;
+    boolean isSettled =
+        report.phase() == TaskReport.Phase.RUNNING
+            && report.detail().isEmpty()
+            && report.backlogRecords() == 0
+            && !report.isBackpressured();
+    idleReport = isSettled ? report.clearCounts() : null;
     return report;
   }
 
@@ -492,10 +585,11 @@ public final class Task {
     if (hasQueuedOutputs && outbox.blocksIngress()) {
       return false;
     }
-    return execution.needsEmptyBlock(taskTimeMs)
+    executorWakeupTimeMs = execution.getWakeupTimeMs();
+    return executorWakeupTimeMs <= taskTimeMs
         || calls.hasResults()
         || (tracksProducers && stalls.hasUnloggedDisconnection())
-        || watermarks.needsBlock(taskTimeMs, inbox.getBlockTimeMs(), isSource());
+        || watermarks.findNextBlockTimeMs(inbox.getBlockTimeMs(), isSource()) <= taskTimeMs;
   }
 
   private boolean isSource() {
@@ -538,6 +632,7 @@ public final class Task {
 
   /** The caller must report {@code input} to the group commit. */
   void addInput(Input input, long nowMs) {
+    wakeUp();
     positions.advance(input);
     admittedBytes += input.payload().length();
     inbox.add(input, nowMs);
@@ -625,6 +720,7 @@ public final class Task {
     watermarks.onBlocksReleased(endBlockNumber);
     calls.advance();
     ingress.advance();
+    sleepIfIdle(services.loop().getWallTimeMs());
   }
 
   TaskTracer getTracer() {
@@ -695,6 +791,7 @@ public final class Task {
 
   /** Numbers and holds the outputs that {@code version} of the pipeline made of {@code block}. */
   void finishBlock(Block block, int version, boolean isDurable) {
+    executorWakeupTimeMs = 0;
     tracer.onBlockProcessed(block.number());
     outputs.finishBlock(block, version, /* isReplayed= */ isDurable);
     if (binding.getVersion() != 0) {
@@ -711,6 +808,7 @@ public final class Task {
     }
     ingress.advance();
     execution.finishBlock(block);
+    executorWakeupTimeMs = execution.getWakeupTimeMs();
   }
 
   /** Returns what a block that opens at {@code timeMs} depends on, beside its admitted inputs. */

@@ -56,6 +56,12 @@ final class TaskCalls {
     }
   }
 
+  /** Returns whether the chain has a stage that makes calls. */
+  boolean hasQueues() {
+    List<? extends CallQueue> queues = binding.findCallQueues();
+    return queues != null && !queues.isEmpty();
+  }
+
   boolean hasResults() {
     return dispatcher.hasResults();
   }

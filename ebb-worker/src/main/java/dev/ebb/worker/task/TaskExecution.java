@@ -82,9 +82,9 @@ final class TaskExecution {
     this.version = version;
   }
 
-  /** Returns whether an idle task needs an empty block, for a timer or to change its executor. */
-  boolean needsEmptyBlock(long taskTimeMs) {
-    return binding.getVersion() != version || binding.getExecutor().getWakeupTimeMs() <= taskTimeMs;
+  /** Returns when an idle task needs an empty block, for a timer or to change its executor. */
+  long getWakeupTimeMs() {
+    return binding.getVersion() != version ? 0 : binding.getExecutor().getWakeupTimeMs();
   }
 
   void runBetweenBlocks(Runnable action) {
@@ -213,6 +213,7 @@ final class TaskExecution {
     runBetweenBlocks(
         () -> {
           if (task.isRunning()) {
+            task.wakeUp();
             binding.moveToCore(index);
           }
         });

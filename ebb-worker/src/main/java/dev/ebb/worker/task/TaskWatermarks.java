@@ -12,11 +12,15 @@ import java.util.List;
 public final class TaskWatermarks {
   private final WatermarkPublisher publisher;
   private final WatermarkInbox inbox = new WatermarkInbox();
+  private final Runnable onOffered;
   private boolean isUsed;
   private int requiredVersion;
-  private long minBlockIntervalMs;
+  private long minBlockIntervalMs = 1;
+  private long phaseMs;
 
-  TaskWatermarks(WatermarkPublisher publisher) {
+  /** {@code onOffered} runs after each summary. */
+  TaskWatermarks(WatermarkPublisher publisher, Runnable onOffered) {
+    this.onOffered = onOffered;
     this.publisher = publisher;
   }
 
@@ -33,13 +37,16 @@ public final class TaskWatermarks {
    * Takes the part of a summary that the task's chain reads, for its next block.
    *
    * @param minBlockIntervalMs how long after a block the task opens none for watermarks alone
+   * @param phaseMs when within that interval it opens such a block, or -1 for any time
    */
-  public void offerSummary(WatermarkSummary summary, long minBlockIntervalMs) {
+  public void offerSummary(WatermarkSummary summary, long minBlockIntervalMs, long phaseMs) {
     this.minBlockIntervalMs = minBlockIntervalMs;
+    this.phaseMs = phaseMs;
     inbox.offerSummary(summary);
     for (LinkWatermark link : summary.links()) {
       requiredVersion = Math.max(requiredVersion, link.version());
     }
+    onOffered.run();
   }
 
   /** Returns the earliest version of the pipeline that may read the offered watermarks. */
@@ -60,11 +67,19 @@ public final class TaskWatermarks {
     publisher.onBlocksReleased(endBlockNumber);
   }
 
-  /** An empty block of a source task is its heartbeat: once logged, it confirms the silence. */
-  boolean needsBlock(long timeMs, long lastBlockTimeMs, boolean isSource) {
-    return isUsed
-        && timeMs - lastBlockTimeMs >= minBlockIntervalMs
-        && (inbox.hasWatermarks(timeMs) || (isSource && inbox.isConfirmationAwaited(timeMs)));
+  /**
+   * Returns when the task needs a block for the watermarks offered so far. An empty block of a
+   * source task is its heartbeat: once logged, it confirms the silence.
+   */
+  long findNextBlockTimeMs(long lastBlockTimeMs, boolean isSource) {
+    if (!isUsed) {
+      return Long.MAX_VALUE;
+    }
+    long delayMs =
+        phaseMs < 0
+            ? minBlockIntervalMs
+            : minBlockIntervalMs - Math.floorMod(lastBlockTimeMs - phaseMs, minBlockIntervalMs);
+    return Math.max(lastBlockTimeMs + delayMs, inbox.findDueTimeMs(isSource));
   }
 
   /** Returns the first inputs of a block that opens at {@code timeMs}, and runs {@code version}. */

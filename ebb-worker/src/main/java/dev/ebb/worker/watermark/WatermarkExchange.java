@@ -11,6 +11,8 @@ import dev.ebb.cluster.metadata.Member;
 import dev.ebb.runtime.watermark.WatermarkSummary;
 import dev.ebb.worker.task.PublishedWatermarks;
 import dev.ebb.worker.task.Task;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -138,11 +140,21 @@ public final class WatermarkExchange implements AutoCloseable {
   private void distributeSummary(WatermarkMessage.Summary received) {
     summary = received;
     Set<TaskId> laggingTargets = Set.copyOf(received.laggingTargets());
+    var latestByChain = new HashMap<Integer, WatermarkSummary>();
     for (Task task : tasks) {
+      TaskId id = task.getId();
       WatermarkSummary valid =
-          laggingTargets.contains(task.getId()) ? received.delivered() : received.latest();
-      task.getWatermarks()
-          .offerSummary(valid.selectLinksTo(task.getId().chain(), layout.get()), intervalMs);
+          laggingTargets.contains(id)
+              ? received.delivered().selectLinksTo(id.chain(), layout.get())
+              : latestByChain.computeIfAbsent(
+                  id.chain(), chain -> received.latest().selectLinksTo(chain, layout.get()));
+      // The blocks of many tasks would delay the records of one wave, so they spread over the
+      // ticks.
+      long phaseMs =
+          intervalMs == MIN_INTERVAL_MS
+              ? -1
+              : Math.floorMod(HashCommon.mix(id.shard()), intervalMs);
+      task.getWatermarks().offerSummary(valid, intervalMs, phaseMs);
     }
   }
 
