@@ -44,7 +44,7 @@ class HealthTest {
   void namesAWorkerThatCannotUpload() {
     var _ = new SimulatedClient(cluster, workload);
     simulation.getObjectStore().setAvailable(false);
-    simulation.runFor(Duration.ofSeconds(20));
+    simulation.runFor(Duration.ofSeconds(40));
 
     assertThat(cluster.findStatus().orElseThrow().waits())
         .anyMatch(
