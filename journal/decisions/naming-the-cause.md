@@ -13,20 +13,20 @@ This is in the leader, since it must outlast the task's owner. The planner's sim
 |---|---|---|
 | Two workers, `work.geofence=600000`, 400 to 2,500/s | 2,500/s; 4.4, 10.2, 19.8, 22.2 s | 2,400 to 2,480/s; 4.3, 9.8, 18.6, 21.9 s |
 | Three workers at 100,000/s | 129 to 172 ms | 121 to 165 ms |
-| One of two workers paused for 20 s, and the producer finds the other | at most 5.4 s | 4.4 s |
+| One of two workers paused for 20 s, and the producer finds another, twice | at most 5.4 and 3.8 s | 4.4 and 4.2 s |
 
 Wrong guesses:
 
-- **"A producer is free again once the task's new owner admits from it."** In one of two pauses the Java producer wrote to the new owner for 4 s, and then sent
+- **"A producer is free again once the task's new owner admits from it."** In one of three pauses the Java producer wrote to the new owner for 4 s, and then sent
   nothing to any node until the paused one returned. The page showed no delay for 12 s, while the client's reached 22 s. Silence after steady input now counts
-  for 45 s after any failure, or until the node rejoins. The price is a false delay if the load really stops then.
+  for 45 s after any failure, or until the node rejoins. The price is a false delay if the load really stops then. That blockage did not recur, so only `DiagnosticianTest` covers it.
 - **"Only a throttled task's producers wait."** librdkafka has one connection per node, so one full task starves the others, and the offered rate read 550 of 1,000/s.
   All tasks with steady input on a throttling worker now count.
 - **"A batch that spans over 5 s has event times."** After a pause it has send times, and its wait was traced as 0. A producer's earlier batches now decide.
 - One second's admitted rate swings from 0 to 5,200/s under overload, so the page shows a mean of five.
 
 Static provisioning took the planner's highest need, which includes the catch-up. For 30 s after a backlog, that need is now scaled to the offered rate.
-The two pauses gave 106% and 123% of static provisioning. The benchmark, which takes the most workers allocated, gave 71% and 68%.
+The three pauses gave 106%, 123% and 110% of static provisioning. The benchmark, which takes the most workers allocated, gave 71%, 68% and 75%.
 
 ## Hot keys
 
