@@ -107,6 +107,11 @@ final class CampaignCommand implements Callable<Integer> {
       description = "First check latency for a minute without consumers, and one beside slow ones.")
   private boolean hasSlowConsumers;
 
+  @Option(
+      names = "--single-faults",
+      description = "First check the delay of each kind of fault that a healthy cluster survives.")
+  private boolean hasSingleFaults;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     if (Files.exists(directory)) {
@@ -172,6 +177,9 @@ final class CampaignCommand implements Callable<Integer> {
       }
       if (hasSlowConsumers) {
         nemesis.slowDownConsumers();
+      }
+      if (hasSingleFaults) {
+        nemesis.injectSingleFaults(kinds);
       }
       if (hasDeploys) {
         operator.startDeploys();

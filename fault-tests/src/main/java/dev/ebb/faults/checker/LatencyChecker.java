@@ -10,6 +10,7 @@ import org.HdrHistogram.Histogram;
 final class LatencyChecker {
   private static final long P99_LIMIT_MS = 300;
   private static final long MIGRATION_LIMIT_MS = 1000;
+  private static final long FAILOVER_LIMIT_MS = 5000;
 
   private final Report report;
   private final Collection<EventRecord> events;
@@ -51,6 +52,11 @@ final class LatencyChecker {
           || latencies.getMaxValue() > MIGRATION_LIMIT_MS
           || outputGapMs > P99_LIMIT_MS) {
         report.addViolation(Promise.P4_LIVE_MIGRATION, summary);
+      }
+    } else if (window.condition() == Entry.Condition.SINGLE_FAULT) {
+      // One producer's delivery timeout is below the limit, so its failures are no violation.
+      if (latencies.getMaxValue() > FAILOVER_LIMIT_MS) {
+        report.addViolation(Promise.TIMELY_FAILOVER, summary);
       }
     } else if (hasFailure || latencies.getValueAtPercentile(99) >= P99_LIMIT_MS) {
       report.addViolation(Promise.P5_LATENCY, summary);

@@ -89,6 +89,8 @@ public sealed interface Entry {
     /** Further consumers read everything from the start, and then poll rarely or never. */
     SLOW_CONSUMERS,
     /** No consumer polls, so the latency is that of the acknowledgements. */
-    NO_CONSUMER
+    NO_CONSUMER,
+    /** One node or link of a healthy cluster has failed, and stays so until it is replaced. */
+    SINGLE_FAULT
   }
 }

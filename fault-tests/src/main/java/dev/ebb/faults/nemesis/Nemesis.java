@@ -29,6 +29,12 @@ public final class Nemesis {
   private static final Duration CONSUMER_OUTAGE = Duration.ofMinutes(1);
   private static final int MAX_OVERLAPPING_FAULTS = 4;
 
+  /** Exceeds the time in which a new process has a longer failure timeout. */
+  private static final Duration SETTLING_TIME = Duration.ofSeconds(25);
+
+  /** Exceeds the limit, so that the fault's end cannot hide a missing failover. */
+  private static final Duration SINGLE_FAULT_DURATION = Duration.ofSeconds(8);
+
   private final Cluster cluster;
   private final Workload workload;
   private final History history;
@@ -88,6 +94,26 @@ public final class Nemesis {
       awaitRecovery();
       if (hasLostData) {
         nextDiskFault = Instant.now().plus(DISK_FAULT_INTERVAL);
+      }
+    }
+  }
+
+  /** Measures the delay of each of {@code kinds} that a healthy cluster must work around. */
+  public void injectSingleFaults(Set<FaultKind> kinds)
+      throws InterruptedException, TimeoutException {
+    var injector = new FaultInjector(cluster, history, random);
+    cluster.getAdmin().requestWorkerCount(cluster.getSize().maxWorkerCount());
+    for (FaultKind kind : kinds) {
+      if (!kind.allowsFailover() || kind.needsMigration()) {
+        continue;
+      }
+      awaitRecovery();
+      Thread.sleep(SETTLING_TIME);
+      long startMs = System.currentTimeMillis();
+      if (injector.injectFault(kind, () -> Thread.sleep(SINGLE_FAULT_DURATION))) {
+        awaitRecovery();
+        history.append(
+            new Entry.Window(startMs, System.currentTimeMillis(), Entry.Condition.SINGLE_FAULT));
       }
     }
   }

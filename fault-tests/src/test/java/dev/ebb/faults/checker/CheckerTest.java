@@ -263,6 +263,15 @@ class CheckerTest {
   }
 
   @Test
+  void rejectsSlowFailover() throws IOException {
+    addAcknowledged(FIRST);
+    timeMs = 5010;
+    addOutputs(FIRST);
+    entries.add(new Entry.Window(0, 1, Entry.Condition.SINGLE_FAULT));
+    assertViolations(Promise.TIMELY_FAILOVER);
+  }
+
+  @Test
   void rejectsPauseOfAllOutputs() throws IOException {
     addAcknowledged(FIRST);
     addOutputs(FIRST);
