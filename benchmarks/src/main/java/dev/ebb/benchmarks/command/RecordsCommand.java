@@ -8,6 +8,7 @@ import dev.ebb.benchmarks.records.RecordWriter;
 import dev.ebb.benchmarks.records.RecordsLoad;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -41,10 +42,16 @@ public final class RecordsCommand implements Callable<Integer> {
     TTL_LIST,
     TUMBLING,
     SLIDING,
+    UPDATING,
+    INTERVAL_JOIN,
+    TEMPORAL_JOIN,
+    DEDUPLICATE,
+    DEDUPLICATE_EVENT_TIME,
+    ASYNC,
     COPY;
 
-    boolean hasWindows() {
-      return this == TUMBLING || this == SLIDING;
+    boolean awaitsWatermark() {
+      return EnumSet.of(TUMBLING, SLIDING, UPDATING, INTERVAL_JOIN, TEMPORAL_JOIN).contains(this);
     }
   }
 
@@ -118,7 +125,7 @@ public final class RecordsCommand implements Callable<Integer> {
     Sample writeStart = takeSample(cluster, load.getRecordCount());
     Thread.sleep(duration);
     Sample writeEnd = takeSample(cluster, load.getRecordCount());
-    load.finish(stage.hasWindows() ? WINDOW_CLOSING_DELAY : Duration.ZERO);
+    load.finish(stage.awaitsWatermark() ? WINDOW_CLOSING_DELAY : Duration.ZERO);
     try (var consumer = clients.createConsumer(cluster.getBootstrapAddress())) {
       Sample readStart = takeSample(cluster, 0);
       Sample readEnd = takeSample(cluster, load.verifyResults(consumer, stage == Stage.COPY));

@@ -3,9 +3,11 @@ package dev.ebb.benchmarks.pipelines;
 import static dev.ebb.benchmarks.pipelines.RecordsPipeline.FINAL_TOKEN;
 
 import dev.ebb.api.KeyedContext;
+import dev.ebb.api.KeyedStream;
 import dev.ebb.api.Message;
 import dev.ebb.api.Stream;
-import dev.ebb.api.WindowResult;
+import dev.ebb.api.Window;
+import dev.ebb.api.WindowUpdate;
 import dev.ebb.api.Windows;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
@@ -21,8 +23,7 @@ final class RecordWindows {
   private static final Duration MAX_DISORDER = Duration.ofSeconds(2);
 
   /** Some of a key's records. The other fields are those of the last one. */
-  private record Span(
-      long first, long last, long count, long timeMs, long digest, boolean isFinal) {
+  record Span(long first, long last, long count, long timeMs, long digest, boolean isFinal) {
     static final Codec<Span> CODEC = Codecs.ofRecord(Span.class);
     static final Span NONE = new Span(0, 0, 0, 0, 0, false);
 
@@ -44,13 +45,33 @@ final class RecordWindows {
   private RecordWindows() {}
 
   static Stream<Message> addStages(Stream<Message> records, int slideCount) {
+    return numberRecords(records)
+        .window(Windows.sliding(SLIDE.multipliedBy(slideCount), SLIDE), Span::timeMs)
+        .aggregate("merge", span -> span, Span::mergeWith, Span.CODEC)
+        .process(
+            "check",
+            (result, context) -> checkWindow(result.window(), result.value(), context),
+            Message.CODEC);
+  }
+
+  static Stream<Message> addUpdatingStages(Stream<Message> records) {
+    return numberRecords(records)
+        .window(Windows.tumbling(SLIDE), Span::timeMs)
+        .emitEvery(Duration.ofSeconds(1))
+        .allowLateness(SLIDE)
+        .aggregate("merge", span -> span, Span::mergeWith, Span.CODEC)
+        .filter("on-time", update -> update.timing() == WindowUpdate.Timing.ON_TIME)
+        .process(
+            "check",
+            (update, context) -> checkWindow(update.window(), update.value(), context),
+            Message.CODEC);
+  }
+
+  static KeyedStream<String, Span> numberRecords(Stream<Message> records) {
     return RecordsPipeline.keyRecords(
             records.trackEventTime(
                 "time", Message::timestampMs, MAX_DISORDER, Duration.ofSeconds(30)))
-        .process("number", RecordWindows::numberRecord, Span.CODEC)
-        .window(Windows.sliding(SLIDE.multipliedBy(slideCount), SLIDE), Span::timeMs)
-        .aggregate("merge", span -> span, Span::mergeWith, Span.CODEC)
-        .process("check", RecordWindows::checkWindow, Message.CODEC);
+        .process("number", RecordWindows::numberRecord, Span.CODEC);
   }
 
   private static void numberRecord(Message record, KeyedContext<String, Span> context) {
@@ -73,15 +94,13 @@ final class RecordWindows {
     context.emit(span);
   }
 
-  private static void checkWindow(
-      WindowResult<String, Span> result, KeyedContext<String, Message> context) {
+  private static void checkWindow(Window window, Span span, KeyedContext<String, Message> context) {
     ValueState<Span> state = context.getState(PREVIOUS);
     Span previous = state.get();
-    Span span = result.value();
-    boolean overlapsPrevious = previous.timeMs >= result.window().startMs();
+    boolean overlapsPrevious = previous.timeMs >= window.startMs();
     RecordsPipeline.requireExpected(
         span.count == span.last - span.first + 1
-            && span.timeMs < result.window().endMs()
+            && span.timeMs < window.endMs()
             && (overlapsPrevious ? span.first <= previous.last : span.first == previous.last + 1),
         "the window");
     state.set(span);

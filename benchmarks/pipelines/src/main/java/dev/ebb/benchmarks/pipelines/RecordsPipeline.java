@@ -45,6 +45,15 @@ public final class RecordsPipeline implements PipelineDefinition {
         switch (stageName) {
           case "tumbling" -> RecordWindows.addStages(records, /* slideCount= */ 1);
           case "sliding" -> RecordWindows.addStages(records, /* slideCount= */ 6);
+          case "updating" -> RecordWindows.addUpdatingStages(records);
+          case "interval_join" ->
+              RecordOperators.addStages(records, RecordOperators::joinIntervals);
+          case "temporal_join" -> RecordOperators.addStages(records, RecordOperators::joinVersions);
+          case "deduplicate", "deduplicate_event_time" ->
+              RecordOperators.addStages(
+                  records,
+                  spans -> RecordOperators.deduplicate(spans, !stageName.equals("deduplicate")));
+          case "async" -> RecordOperators.addStages(records, RecordOperators::callService);
           default -> keyRecords(records).process(stageName, createStage(stageName), Message.CODEC);
         };
     results.sinkTo("results", result -> result);
