@@ -60,6 +60,8 @@ final class IndexCache {
   private final AsyncSemaphore filterReadPermits = new AsyncSemaphore(2);
   private long pageBytes;
   private long filterBytes;
+  private long closedLookupNanos;
+  private long lookupNanos;
   private boolean isLoadingFilter;
 
   IndexCache(
@@ -145,6 +147,12 @@ final class IndexCache {
       loadBestFilter(runs);
     }
     indexes.forEach(ResidentIndex::ageProbes);
+    lookupNanos = closedLookupNanos + indexes.stream().mapToLong(LookupCosts::getLookupNanos).sum();
+  }
+
+  /** Returns the {@link LookupCosts} of all runs that were ever open, as of the last tick. */
+  long getLookupNanos() {
+    return lookupNanos;
   }
 
   void close() {
@@ -168,6 +176,7 @@ final class IndexCache {
         indexes.stream().filter(each -> !each.localFile.hasUser()).collect(Collectors.toSet());
     if (!closed.isEmpty()) {
       closed.forEach(this::removeFilter);
+      closedLookupNanos += closed.stream().mapToLong(LookupCosts::getLookupNanos).sum();
       indexes.removeAll(closed);
       sweepQueue.stream().filter(cached -> closed.contains(cached.owner)).forEach(this::removePage);
       sweepQueue.removeIf(cached -> closed.contains(cached.owner));

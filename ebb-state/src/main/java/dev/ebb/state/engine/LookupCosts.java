@@ -5,7 +5,7 @@ import java.util.List;
 /** Compares the CPU time that lookups spend on further runs with that of a merge of those. */
 final class LookupCosts {
   /** A cache miss in a filter, which overlaps with those in the other filters. */
-  private static final long PROBE_NANOS = 30;
+  private static final long PROBE_NANOS = 60;
 
   /** A read of a block from the page cache, and a search of it. */
   private static final long READ_NANOS = 3000;
@@ -16,7 +16,11 @@ final class LookupCosts {
 
   /** Returns what lookups have spent on {@code run} without finding their keys. */
   static long getLookupNanos(Run run) {
-    return run.resident.probeCount * PROBE_NANOS + run.resident.wastedReadCount * READ_NANOS;
+    return getLookupNanos(run.resident);
+  }
+
+  static long getLookupNanos(ResidentIndex index) {
+    return index.probeCount * PROBE_NANOS + index.wastedReadCount * READ_NANOS;
   }
 
   static long sumLookupNanos(List<Run> runs) {

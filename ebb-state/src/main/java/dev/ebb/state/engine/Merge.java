@@ -46,7 +46,7 @@ final class Merge implements RunBuilder.Listener {
     inputs = runSet.getRuns().subList(range.start(), range.end());
     upload = new MergeUpload(services, this);
     rewriteNanos = inputs.stream().mapToLong(LookupCosts::estimateRewriteNanos).sum();
-    initialLookupNanos = LookupCosts.sumLookupNanos(runSet.getRuns());
+    initialLookupNanos = services.indexCache().getLookupNanos();
     maxStoreBytes = (long) (MAX_SIZE_RATIO * (runSet.getSizeBytes() - garbageBytes));
   }
 
@@ -137,10 +137,11 @@ final class Merge implements RunBuilder.Listener {
 
   /**
    * Returns whether pacing has stopped saving anything: lookups have meanwhile cost as much as the
-   * whole merge, or writes outrun it on a disk without room for garbage.
+   * whole merge, or writes outrun it on a disk without room for garbage. The lookups of all tasks
+   * count, since their merges wait for this one's permit.
    */
   private boolean isOverdue() {
-    return LookupCosts.sumLookupNanos(runSet.getRuns()) - initialLookupNanos > rewriteNanos
+    return services.indexCache().getLookupNanos() - initialLookupNanos > rewriteNanos
         || (services.isDiskLow() && runSet.getSizeBytes() > maxStoreBytes);
   }
 }
