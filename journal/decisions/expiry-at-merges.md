@@ -26,3 +26,9 @@ A run is rewritten alone once three quarters have expired. At a half, a steady s
 
 - A task without blocks logs no time, and frees nothing.
 - The runs of a restore and a standby's spills have no samples. They lose their expired entries only when another rule merges them.
+
+## A later measurement
+
+At `7cd95514`, 18.5 million keys that expired within three minutes held acknowledgements for up to 184 s, and only 380 to 1,000 of 5,000 records/s were accepted.
+The same load on two workers (a TTL of 200 s, 100,000 new keys/s for 185 s, then 5,000/s) now had all records accepted throughout the expiry.
+The slowest of every 256th acknowledgement took 159 ms, and the state shrank to 28 MB. That is one run, on an overloaded machine, where the load phase itself had stalls of up to 11 s.
