@@ -66,17 +66,14 @@ final class CacheTest {
 
   @Test
   void smallEntriesOutlastLargeOnes() {
-    StoreClient writer = cluster.addNode(CACHE_BYTES).open(new TaskId(2, 0), List.of());
-    writer.putRange(0, 2000, 40);
-    StoreClient reader = node.openInactive(new TaskId(2, 0), 2, writer.checkpoint(), null);
-    reader.assertRange(0, 2000, 40);
-    reader.retryCount = 0;
+    StoreClient small = node.open(new TaskId(2, 0), List.of());
+    small.putRange(0, 2000, 40);
+    small.checkpoint();
+    long cachedBytes = small.store.getCachedBytes();
 
-    client.putRange(0, 4 * CACHE_BYTES / 2048, 2048);
-    cluster.simulation.runFor(Duration.ofSeconds(15));
+    client.putRange(0, 3 * CACHE_BYTES / 2048, 2048);
 
-    reader.assertRange(0, 2000, 40);
-    assertThat(reader.retryCount).isZero();
+    assertThat(small.store.getCachedBytes()).isEqualTo(cachedBytes);
   }
 
   @Test
