@@ -51,7 +51,8 @@ One worker on one core, 12 shards, a 1,280 MiB cache, and a checked counter for 
 and the cost per record rose from 4.4 to 10.7 µs within 100 s. With the lookups of the whole worker, the sampled tasks fell from up to 37 runs to 7 to 15.
 The cost was then 5.6 to 10 µs, with no trend. Its mean was no lower, since it included the merges that the first run had put off.
 
-@BASE@
+With half a million keys, a record took 1.3 to 1.5 µs on a worker that was 62% busy. So the ratio is about 5, and the target of 3 is missed.
+The original 8 was measured on two workers, with replication in both of its figures, so the two ratios are not strictly comparable.
 The system call alone takes a quarter of the time, at about 2 µs, mostly in cache misses of the kernel's page cache. Only a denser cache, or batched reads, would remove that.
 
 ## Garbage beyond the disk
@@ -68,6 +69,11 @@ With room on the disk, runs are still downloaded first, since that also serves r
 | **Also uploads at normal priority** | 2.06 GB, for about 2.3 uploaded bytes per written byte |
 
 The reported live size was 4 to 8% too high here, since it counts dirty entries and their stored versions. With a billion small entries, false positives made it up to 8% too low.
+
+## Small entries beside large ones
+
+A miss costs one read whatever the entry's size, so pages of small entries now take part in every 16th sweep. An earlier prototype of that, without the limit of half the cache,
+made overwrites of 1 kB values 1.14 times as fast. This version was not timed.
 
 ## Left
 
