@@ -75,6 +75,19 @@ The reported live size was 4 to 8% too high here, since it counts dirty entries 
 A miss costs one read whatever the entry's size, so pages of small entries now take part in every 16th sweep. An earlier prototype of that, without the limit of half the cache,
 made overwrites of 1 kB values 1.14 times as fast. This version was not timed.
 
+## The fleet
+
+`bench fleet --trucks 16000 --legs 6 --memory 48m --workers 3 --shards 12 --rate 100000`, with 15 timed seconds, and only these changes between the builds. All answers were correct.
+
+| Build, in the order of the runs | Events per CPU-second | Alert p99 | The generator's CPU-seconds |
+| --- | --- | --- | --- |
+| After | 77,700 | 249 ms | 8.6 |
+| Before | 91,500 | 164 ms | 6.7 |
+| Before | 72,000 | 291 ms | 8.5 |
+| After | 75,100 | 253 ms | 7.7 |
+
+The generator did the same work each time, so the machine varied by more than the builds differ. These runs cannot rule out a loss of 10%.
+
 ## Left
 
 - Opening a task reads all its indexes: 1.9 GB for a billion entries (calculated).
