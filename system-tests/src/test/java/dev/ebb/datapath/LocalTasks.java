@@ -10,6 +10,7 @@ import dev.ebb.runtime.graph.Topology;
 import dev.ebb.runtime.keyed.TaskState;
 import dev.ebb.runtime.operator.ChainExecutor;
 import dev.ebb.runtime.operator.ChainOutput;
+import dev.ebb.runtime.operator.HandoffBuffer;
 import dev.ebb.runtime.operator.ParsePrefix;
 import dev.ebb.state.TaskStore;
 import dev.ebb.state.engine.StateEngine;
@@ -96,6 +97,17 @@ final class LocalTasks implements ChainOutput {
   @Override
   public void appendHandoff(int targetChain, int targetShard, Encoder record) {
     channels[targetChain][targetShard].writeBytes(record.asBytes());
+  }
+
+  @Override
+  public void appendHandoffs(HandoffBuffer handoffs) {
+    byte[] array = handoffs.getContent().array();
+    for (int index = 0, offset = 0; index < handoffs.getRecordCount(); index++) {
+      int length = handoffs.getLength(index);
+      channels[handoffs.getTargetChain(index)][handoffs.getTargetShard(index)].writeBytes(
+          new Bytes(array, offset, length));
+      offset += length;
+    }
   }
 
   @Override

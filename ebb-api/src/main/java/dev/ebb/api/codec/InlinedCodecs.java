@@ -11,9 +11,10 @@ import java.lang.invoke.MethodHandles;
  */
 final class InlinedCodecs {
   private static final MethodHandle ENCODE =
-      CodecHandles.findVirtual(Codec.class, "encode", void.class, Object.class, Encoder.class);
+      findStatic(
+          InlinedCodecs.class, "encode", void.class, Codec.class, Object.class, Encoder.class);
   private static final MethodHandle DECODE =
-      CodecHandles.findVirtual(Codec.class, "decode", Object.class, Decoder.class);
+      findStatic(InlinedCodecs.class, "decode", Object.class, Codec.class, Decoder.class);
   private static final MethodHandle REQUIRE_VALUE =
       findStatic(ContainerCodecs.class, "requireValue", void.class, String.class, Object.class);
   private static final MethodHandle WRITE_PRESENCE =
@@ -21,6 +22,12 @@ final class InlinedCodecs {
           ContainerCodecs.class, "writePresence", boolean.class, Object.class, Encoder.class);
   private static final MethodHandle READ_PRESENCE =
       findStatic(Primitives.class, "readBoolean", boolean.class, Decoder.class);
+
+  private static final MethodHandle WRITE_PADDING =
+      findStatic(
+          RowLayout.class, "writePadding", void.class, int.class, Object.class, Encoder.class);
+  private static final MethodHandle SKIP_PADDING =
+      findStatic(RowLayout.class, "skipPadding", Object.class, int.class, Decoder.class);
 
   private InlinedCodecs() {}
 
@@ -32,6 +39,11 @@ final class InlinedCodecs {
               createWriter(nonNull.codec()), REQUIRE_VALUE.bindTo(nonNull.location()));
       case ContainerCodecs.NullableCodec<?> nullable ->
           callIfPresent(WRITE_PRESENCE, createWriter(nullable.codec()));
+      case RowLayout.PaddedCodec(Codec<Object> value, int width) ->
+          MethodHandles.guardWithTest(
+              WRITE_PRESENCE,
+              createWriter(value),
+              MethodHandles.insertArguments(WRITE_PADDING, 0, width));
       default -> ENCODE.bindTo(codec);
     };
   }
@@ -42,8 +54,22 @@ final class InlinedCodecs {
       case ContainerCodecs.NonNullCodec<?> nonNull -> createReader(nonNull.codec());
       case ContainerCodecs.NullableCodec<?> nullable ->
           callIfPresent(READ_PRESENCE, createReader(nullable.codec()));
+      case RowLayout.PaddedCodec(Codec<Object> value, int width) ->
+          MethodHandles.guardWithTest(
+              READ_PRESENCE,
+              createReader(value),
+              MethodHandles.insertArguments(SKIP_PADDING, 0, width));
       default -> DECODE.bindTo(codec);
     };
+  }
+
+  /** A handle of the interface's own method would check its receiver's type in each call. */
+  static void encode(Codec<Object> codec, Object value, Encoder encoder) {
+    codec.encode(value, encoder);
+  }
+
+  static Object decode(Codec<Object> codec, Decoder decoder) {
+    return codec.decode(decoder);
   }
 
   private static MethodHandle callIfPresent(MethodHandle presence, MethodHandle target) {

@@ -26,25 +26,20 @@ public final class RowLayout {
   private static final Set<Schema> VARINTS =
       Set.of(Scalar.CHAR, Scalar.SHORT, Scalar.INT, Scalar.LONG);
 
-  private record PaddedCodec(Codec<Object> codec, int width) implements Codec<@Nullable Object> {
+  record PaddedCodec(Codec<Object> codec, int width) implements Codec<@Nullable Object> {
     @Override
     public void encode(@Nullable Object value, Encoder encoder) {
       Primitives.writeBoolean(value != null, encoder);
       if (value != null) {
         codec.encode(value, encoder);
       } else {
-        int offset = encoder.extend(width);
-        Arrays.fill(encoder.getArray(), offset, offset + width, (byte) 0);
+        writePadding(width, value, encoder);
       }
     }
 
     @Override
     public @Nullable Object decode(Decoder decoder) {
-      if (Primitives.readBoolean(decoder)) {
-        return codec.decode(decoder);
-      }
-      decoder.advance(width);
-      return null;
+      return Primitives.readBoolean(decoder) ? codec.decode(decoder) : skipPadding(width, decoder);
     }
   }
 
@@ -128,6 +123,16 @@ public final class RowLayout {
       }
       default -> null;
     };
+  }
+
+  static void writePadding(int width, @Nullable Object absent, Encoder encoder) {
+    int offset = encoder.extend(width);
+    Arrays.fill(encoder.getArray(), offset, offset + width, (byte) 0);
+  }
+
+  static @Nullable Object skipPadding(int width, Decoder decoder) {
+    decoder.advance(width);
+    return null;
   }
 
   private static int addChildWidths(int headerWidth, Schema schema) {

@@ -82,6 +82,25 @@ public final class BatchKeys {
     return size++;
   }
 
+  /**
+   * Returns the index of the first of {@code added}, which the caller must not change afterwards.
+   */
+  public int addAll(Object[] added) {
+    int firstIndex = size;
+    size += added.length;
+    if (firstIndex == 0) {
+      keys = added;
+    } else {
+      keys = size > keys.length ? Arrays.copyOf(keys, 2 * size) : keys;
+      System.arraycopy(added, 0, keys, firstIndex, added.length);
+    }
+    if (keys.length > rowIndexes.length) {
+      rowIndexes = Arrays.copyOf(rowIndexes, keys.length);
+    }
+    Arrays.fill(rowIndexes, firstIndex, size, NO_ROW);
+    return firstIndex;
+  }
+
   public Object get(int index) {
     return keys[index];
   }

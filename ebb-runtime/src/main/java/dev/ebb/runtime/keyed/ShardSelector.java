@@ -41,7 +41,23 @@ public final class ShardSelector {
   public int finishHash() {
     int length = text.getSize();
     text.extend(Integer.BYTES); // The last bytes are read as a whole word.
-    return computeMurmur2(text.getArray(), length) & Integer.MAX_VALUE;
+    return computeMurmur2(text.getArray(), length);
+  }
+
+  /** Returns the hash of a text of 1 to 8 bytes, none of them zero, in a little-endian word. */
+  public static int hashWord(long text) {
+    int length = Long.BYTES - Long.numberOfLeadingZeros(text) / Byte.SIZE;
+    int hash = SEED ^ length;
+    long rest = text;
+    if (length >= Integer.BYTES) {
+      hash = addWord(hash, (int) rest);
+      rest >>>= Integer.SIZE;
+    }
+    if (length == Long.BYTES) {
+      hash = addWord(hash, (int) rest);
+      rest = 0;
+    }
+    return mixHash(rest == 0 ? hash : (hash ^ (int) rest) * MULTIPLIER);
   }
 
   /** Kafka's own function takes only a whole array, which would cost an allocation per record. */
@@ -49,15 +65,23 @@ public final class ShardSelector {
     int hash = SEED ^ length;
     int index = 0;
     for (; index + Integer.BYTES <= length; index += Integer.BYTES) {
-      int word = (int) INT.get(data, index) * MULTIPLIER;
-      hash = (hash * MULTIPLIER) ^ ((word ^ (word >>> 24)) * MULTIPLIER);
+      hash = addWord(hash, (int) INT.get(data, index));
     }
     if (index < length) {
       hash =
           (hash ^ ((int) INT.get(data, index) & ~(-1 << (Byte.SIZE * (length - index)))))
               * MULTIPLIER;
     }
-    hash = (hash ^ (hash >>> 13)) * MULTIPLIER;
-    return hash ^ (hash >>> 15);
+    return mixHash(hash);
+  }
+
+  private static int addWord(int hash, int word) {
+    int product = word * MULTIPLIER;
+    return (hash * MULTIPLIER) ^ ((product ^ (product >>> 24)) * MULTIPLIER);
+  }
+
+  private static int mixHash(int hash) {
+    int mixed = (hash ^ (hash >>> 13)) * MULTIPLIER;
+    return (mixed ^ (mixed >>> 15)) & Integer.MAX_VALUE;
   }
 }

@@ -34,6 +34,11 @@ public final class BoundedOutput implements ChainOutput {
   }
 
   @Override
+  public void appendHandoffs(HandoffBuffer handoffs) {
+    records.appendHandoffs(handoffs);
+  }
+
+  @Override
   public void appendMessage(String topic, long timestampMs, Encoder message) {
     (topic.equals(Pipeline.DEAD_LETTER_TOPIC) ? deadLetters : records)
         .appendMessage(topic, timestampMs, message);

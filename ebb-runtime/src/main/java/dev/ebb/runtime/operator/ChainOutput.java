@@ -17,6 +17,17 @@ public interface ChainOutput {
   /** Hands {@code record} to another task, whose {@link ChainExecutor#offerHandoff} reads it. */
   void appendHandoff(int targetChain, int targetShard, Encoder record);
 
+  /** Does {@link #appendHandoff} for each of {@code handoffs}, which all go to one chain. */
+  default void appendHandoffs(HandoffBuffer handoffs) {
+    var record = new Encoder();
+    for (int index = 0, offset = 0; index < handoffs.getRecordCount(); index++) {
+      record.clear();
+      record.writeRaw(handoffs.getContent().array(), offset, handoffs.getLength(index));
+      offset += record.getSize();
+      appendHandoff(handoffs.getTargetChain(index), handoffs.getTargetShard(index), record);
+    }
+  }
+
   /**
    * Appends a record to the task's partition of {@code topic}: a {@link Message} in its codec's
    * form, then an int whose remainder is the record's shard after a restore with another shard

@@ -1,15 +1,17 @@
 package dev.ebb.runtime.operator;
 
 import dev.ebb.api.KeyType;
+import dev.ebb.api.codec.DecimalText;
 import dev.ebb.runtime.keyed.ShardSelector;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
-import org.jspecify.annotations.Nullable;
 
 /** The loop that is copied for each class of key selector. */
 final class KeyLoopTemplate implements KeyLoop {
   private final Function<Object, Object> selector;
   private final KeyType<Object> keyType;
+  private final boolean isDecimal;
   private final IntConsumer indexObserver;
   private final ShardSelector shardSelector = new ShardSelector();
 
@@ -17,20 +19,29 @@ final class KeyLoopTemplate implements KeyLoop {
       Function<Object, Object> selector, KeyType<Object> keyType, IntConsumer indexObserver) {
     this.selector = selector;
     this.keyType = keyType;
+    isDecimal = keyType.equals(KeyType.INT) || keyType.equals(KeyType.LONG);
     this.indexObserver = indexObserver;
   }
 
   @Override
-  public void selectKeys(RecordBatch batch, @Nullable Object[] keys, int[] hashes) {
-    for (int index = 0; index < batch.size(); index++) {
+  public void selectShards(RecordBatch batch, int shardCount, Object[] keys, int[] shards) {
+    for (int index = 0; index < shards.length; index++) {
       indexObserver.accept(index);
       try {
         Object key = selector.apply(batch.getRecord(index));
-        keyType.textWriter().accept(key, shardSelector.beginText());
-        hashes[index] = shardSelector.finishHash();
+        long digits =
+            isDecimal ? DecimalText.encodeWord(((Number) key).longValue()) : DecimalText.TOO_LONG;
+        int hash;
+        if (digits != DecimalText.TOO_LONG) {
+          hash = ShardSelector.hashWord(digits);
+        } else {
+          keyType.textWriter().accept(Objects.requireNonNull(key), shardSelector.beginText());
+          hash = shardSelector.finishHash();
+        }
+        shards[index] = hash % shardCount;
         keys[index] = key;
       } catch (Exception | AssertionError | StackOverflowError _) {
-        // The record's own call fails again, and handles that.
+        shards[index] = NO_SHARD; // The record's own call fails again, and handles that.
       }
     }
   }

@@ -26,6 +26,7 @@ final class OutputPort {
   private static final int SAMPLE_BITS = 4;
 
   private static final int SAMPLE_OFFSET = 8;
+  private static final int FIRST_SAMPLE_INDEX = 5;
 
   /** An object's header, and its slot in a batch. */
   private static final int RECORD_OVERHEAD_BYTES = 32;
@@ -49,7 +50,7 @@ final class OutputPort {
   private long[] positions = {};
   private int size;
   private int previousSize;
-  private int estimatedCount;
+  private int nextSampleIndex = FIRST_SAMPLE_INDEX;
   private long estimatedBytes;
   private long lastCallNumber = -1;
   private int sizeBeforeLastCall;
@@ -103,26 +104,38 @@ final class OutputPort {
 
   /** Returns about how much of the heap the batch so far takes. Call it between calls. */
   long estimateBatchBytes() {
-    for (; estimatedCount < size; estimatedCount++) {
-      // Multiples of the golden ratio fall evenly on each phase of any period in the sizes.
-      if (((estimatedCount + SAMPLE_OFFSET) * 0x9E3779B9) >>> (Integer.SIZE - SAMPLE_BITS) == 0) {
-        estimatedBytes += measureRecord(records[estimatedCount]) << SAMPLE_BITS;
-      }
+    for (; nextSampleIndex < size; nextSampleIndex = findNextSample(nextSampleIndex)) {
+      estimatedBytes += measureRecord(records[nextSampleIndex]) << SAMPLE_BITS;
     }
     return estimatedBytes;
   }
 
+  /** Returns the sampled index that follows the sampled {@code index}. */
+  static int findNextSample(int index) {
+    // Multiples of the golden ratio fall evenly on each phase of any period in the sizes.
+    // Those in one sixteenth of the range are 8, 13 or 21 apart.
+    return isSampled(index + 8) ? index + 8 : isSampled(index + 13) ? index + 13 : index + 21;
+  }
+
+  static boolean isSampled(int index) {
+    return ((index + SAMPLE_OFFSET) * 0x9E3779B9) >>> (Integer.SIZE - SAMPLE_BITS) == 0;
+  }
+
   /** Returns about how much of the heap {@code record} takes. */
   long measureRecord(Object record) {
-    Long contentBytes =
-        routers.isEmpty() ? null : UserCode.tryCall(() -> measureContent(record)).orElse(null);
-    return RECORD_OVERHEAD_BYTES + (contentBytes == null ? 0 : contentBytes);
+    try {
+      return RECORD_OVERHEAD_BYTES + (routers.isEmpty() ? 0 : measureContent(record));
+    } catch (OutOfMemoryError e) {
+      throw e;
+    } catch (Throwable _) {
+      return RECORD_OVERHEAD_BYTES; // The record fails where it is encoded.
+    }
   }
 
   void discardBatch() {
     records = NO_RECORDS;
     size = 0;
-    estimatedCount = 0;
+    nextSampleIndex = FIRST_SAMPLE_INDEX;
     estimatedBytes = 0;
     lastCallNumber = -1;
   }
@@ -207,10 +220,16 @@ final class OutputPort {
   }
 
   private void grow() {
-    int capacity =
-        size > 0 ? 2 * size : Math.clamp(2L * previousSize, MIN_CAPACITY, ChainExecutor.BATCH_SIZE);
-    records = Arrays.copyOf(records, capacity);
-    keyIndexes = size > 0 ? Arrays.copyOf(keyIndexes, capacity) : new int[capacity];
-    positions = size > 0 ? Arrays.copyOf(positions, capacity) : new long[capacity];
+    if (size == 0) {
+      int capacity = Math.clamp(2L * previousSize, MIN_CAPACITY, ChainExecutor.BATCH_SIZE);
+      records = new Object[capacity];
+      keyIndexes = new int[capacity];
+      positions = new long[capacity];
+    } else {
+      int capacity = 2 * size;
+      records = Arrays.copyOf(records, capacity);
+      keyIndexes = Arrays.copyOf(keyIndexes, capacity);
+      positions = Arrays.copyOf(positions, capacity);
+    }
   }
 }

@@ -112,6 +112,20 @@ final class OutputQueue implements ChainOutput {
   }
 
   @Override
+  public void appendHandoffs(HandoffBuffer handoffs) {
+    long newBytes =
+        blockBytes
+            + (long) RECORD_OVERHEAD_BYTES * handoffs.getRecordCount()
+            + handoffs.getContent().length();
+    if (isQueueing || (isBounded && newBytes > maxBlockBytes)) {
+      ChainOutput.super.appendHandoffs(handoffs);
+    } else {
+      blockBytes = newBytes;
+      output.appendHandoffs(handoffs);
+    }
+  }
+
+  @Override
   public void appendMessage(String topic, long timestampMs, Encoder message) {
     if (tryCountRecord(message)) {
       output.appendMessage(topic, timestampMs, message);

@@ -1,6 +1,7 @@
 package dev.ebb.runtime.operator;
 
 import dev.ebb.api.KeyType;
+import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.api.codec.SelfDescribingCodec;
@@ -17,6 +18,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Carries one task's records along one edge: by a queue within the task, or else by a handoff. */
 final class Partitioner implements CallSite {
+  private static final int MAX_BUFFERED_BYTES = 32 << 10;
+
+  /** Sharing it among a thread's tasks keeps it in the CPU's cache. */
+  private static final ThreadLocal<HandoffBuffer> BUFFERS =
+      ThreadLocal.withInitial(HandoffBuffer::new);
+
   private final ChainContext chain;
   private final Edge edge;
   private final @Nullable Operator localTarget;
@@ -110,38 +117,109 @@ final class Partitioner implements CallSite {
     }
     chain.guard.enterSite(this);
     currentBatch = batch;
-    @Nullable Object[] keys = new Object[batch.size()];
-    int[] hashes = new int[batch.size()];
-    if (keyLoop != null && !chain.guard.hasSkips()) {
-      keyLoop.selectKeys(batch, keys, hashes);
-    }
-    for (int index = 0; index < batch.size(); index++) {
-      currentIndex = index;
-      tryRouteRecord(batch, index, keys[index], hashes[index]);
-      if (edge.isBroadcast()) {
-        chain.output.storeFullChunks();
+    if (keyLoop == null
+        || legacyKeyCheck != null
+        || chain.keyObserver != null
+        || chain.guard.hasSkips()) {
+      for (int index = 0; index < batch.size(); index++) {
+        currentIndex = index;
+        tryRouteRecord(batch, index, KeyLoop.NO_SHARD);
+        if (edge.isBroadcast()) {
+          chain.output.storeFullChunks();
+        }
       }
+    } else {
+      routeBySelector(batch, keyLoop, isLastReader);
     }
     currentBatch = null;
     firstCallNumber += batch.size();
   }
 
-  /** {@code key} is null unless the {@link KeyLoop} has selected it. */
-  private void tryRouteRecord(RecordBatch batch, int index, @Nullable Object key, int hash) {
+  /** Has the result of {@link #tryRouteRecord} for each record, and leaves it any that fails. */
+  private void routeBySelector(RecordBatch batch, KeyLoop loop, boolean isLastReader) {
+    Object[] keys = new Object[batch.size()];
+    int[] shards = new int[batch.size()];
+    loop.selectShards(batch, shardCount, keys, shards);
+    Operator target = localTarget;
+    int ownShard = chain.task.shard();
+    if (target != null && isLastReader && hasOnly(shards, ownShard)) {
+      batch.numberKeys(chain.getKeys().addAll(keys));
+      target.addInputs(batch, edge, /* isLastReader= */ true);
+      return;
+    }
+    HandoffBuffer handoffs = BUFFERS.get();
+    handoffs.clear();
+    for (int index = 0; index < shards.length; index++) {
+      currentIndex = index;
+      int shard = shards[index];
+      if (target != null && shard == ownShard) {
+        target
+            .getInputs()
+            .add(
+                batch.getRecord(index),
+                chain.getKeys().add(keys[index]),
+                batch.getPosition(index),
+                edge);
+      } else if (shard == KeyLoop.NO_SHARD
+          || mayUseFormat
+          || !tryBufferHandoff(batch.getRecord(index), shard, handoffs)) {
+        sendHandoffs(handoffs);
+        tryRouteRecord(batch, index, shard);
+      }
+    }
+    sendHandoffs(handoffs);
+  }
+
+  private static boolean hasOnly(int[] shards, int shard) {
+    int differences = 0;
+    for (int each : shards) {
+      differences |= each ^ shard;
+    }
+    return differences == 0;
+  }
+
+  /** Returns false if the codec fails, or the record is too large. */
+  private boolean tryBufferHandoff(Object record, int shard, HandoffBuffer handoffs) {
+    Encoder encoder = handoffs.beginRecord();
+    try {
+      encodeHandoff(null, record, encoder);
+    } catch (Exception | AssertionError | StackOverflowError _) {
+      return false;
+    }
+    if (encoder.getSize() > ChainContext.MAX_RECORD_BYTES) {
+      return false;
+    }
+    handoffs.finishRecord(targetChain, shard);
+    if (encoder.getSize() > MAX_BUFFERED_BYTES) {
+      sendHandoffs(handoffs);
+    }
+    return true;
+  }
+
+  private void sendHandoffs(HandoffBuffer handoffs) {
+    if (handoffs.getRecordCount() > 0) {
+      Bytes content = handoffs.getContent();
+      checksum.update(content.array(), 0, content.length());
+      chain.output.appendHandoffs(handoffs);
+    }
+    handoffs.clear();
+  }
+
+  /** {@code targetShard} is another task's that the {@link KeyLoop} has selected, if any. */
+  private void tryRouteRecord(RecordBatch batch, int index, int targetShard) {
     Object record = batch.getRecord(index);
     try {
       chain.checkCall(this);
-      if (key == null) {
+      if (targetShard == KeyLoop.NO_SHARD) {
         routeRecord(record, batch.getKeyIndex(index), batch.getPosition(index));
       } else {
-        checkKey(record, key);
-        routeToShard(record, key, hash % shardCount, batch.getPosition(index));
+        sendHandoff(null, record, targetShard, targetShard + 1);
       }
     } catch (Exception | AssertionError e) {
       Object inheritedKey = keySelector == null ? chain.findKey(batch.getKeyIndex(index)) : null;
       chain.deadLetters.addRecord(edge, inheritedKey, record, e, checksum);
     } catch (StackOverflowError e) {
-      chain.handleOverflow(this, e, () -> tryRouteRecord(batch, index, null, 0));
+      chain.handleOverflow(this, e, () -> tryRouteRecord(batch, index, KeyLoop.NO_SHARD));
     }
   }
 
@@ -153,18 +231,11 @@ final class Partitioner implements CallSite {
     }
     Object key = keySelector == null ? chain.findKey(keyIndex) : keySelector.apply(record);
     Objects.requireNonNull(key, "the key is null");
-    checkKey(record, key);
-    routeToShard(record, key, chain.shardSelector.selectShard(keyType, key, shardCount), position);
-  }
-
-  private void checkKey(Object record, Object key) {
     chain.reportKey(edge, key);
     if (legacyKeyCheck != null) {
       legacyKeyCheck.accept(record, key);
     }
-  }
-
-  private void routeToShard(Object record, Object key, int shard, long position) {
+    int shard = chain.shardSelector.selectShard(keyType, key, shardCount);
     if (localTarget != null && shard == chain.task.shard()) {
       localTarget.getInputs().add(record, chain.getKeys().add(key), position, edge);
     } else {

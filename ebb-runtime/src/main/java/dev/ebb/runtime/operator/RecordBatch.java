@@ -51,6 +51,13 @@ final class RecordBatch {
     setEdge(size - outputs.size, edge);
   }
 
+  /** Gives the records consecutive key indexes. */
+  void numberKeys(int firstKeyIndex) {
+    for (int index = 0; index < size; index++) {
+      keyIndexes[index] = firstKeyIndex + index;
+    }
+  }
+
   int size() {
     return size;
   }

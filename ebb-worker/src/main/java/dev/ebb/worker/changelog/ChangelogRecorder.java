@@ -4,6 +4,7 @@ import dev.ebb.api.codec.Encoder;
 import dev.ebb.runtime.keyed.TaskState;
 import dev.ebb.runtime.operator.ChainOutput;
 import dev.ebb.runtime.operator.CombineBuffer;
+import dev.ebb.runtime.operator.HandoffBuffer;
 import dev.ebb.worker.format.Block;
 import dev.ebb.worker.format.BlockChangelog;
 import dev.ebb.worker.format.TaskSnapshot;
@@ -94,6 +95,15 @@ public final class ChangelogRecorder implements ChainOutput {
     output.appendHandoff(targetChain, targetShard, record);
     if (series != null) {
       series.buffer.addHandoff(targetChain, targetShard, record.asBytes());
+    }
+  }
+
+  @Override
+  public void appendHandoffs(HandoffBuffer handoffs) {
+    if (series == null) {
+      output.appendHandoffs(handoffs);
+    } else {
+      ChainOutput.super.appendHandoffs(handoffs);
     }
   }
 

@@ -1,6 +1,6 @@
 package dev.ebb.worker.output;
 
-import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.codec.Encoder;
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.trace.Trace;
@@ -64,7 +64,7 @@ public final class Channel {
   private final Outbox outbox;
   private final TaskId target;
   private @Nullable Backlog backlog;
-  private byte @Nullable [] openRecords;
+  private @Nullable Encoder openRecords;
   private int openRecordCount;
   private int reservedBytes;
   private @Nullable QueuedSlice oldest;
@@ -174,24 +174,26 @@ public final class Channel {
   }
 
   /** Announces a record of the current block, and returns whether it is the first. */
-  boolean reserveBytes(int byteCount) {
-    reservedBytes += byteCount;
+  boolean reserveRecord(int byteCount) {
+    int prefixBytes = Math.ceilDiv(Integer.SIZE - Integer.numberOfLeadingZeros(byteCount | 1), 7);
+    reservedBytes += prefixBytes + byteCount;
     return ++openRecordCount == 1;
   }
 
-  /** Adds a record that follows its length. All of the block's must have been announced. */
+  /** Adds a record after its length. All of the block's must have been announced. */
   void appendRecord(byte[] source, int offset, int byteCount) {
     if (openRecords == null) {
-      openRecords = new byte[reservedBytes];
+      openRecords = new Encoder(reservedBytes);
+      reservedBytes = 0;
     }
-    System.arraycopy(source, offset, openRecords, openRecords.length - reservedBytes, byteCount);
-    reservedBytes -= byteCount;
+    openRecords.writeVarLong(byteCount);
+    openRecords.writeRaw(source, offset, byteCount);
   }
 
   /** Turns the open records into slices, which {@code consumer} must release. */
   void finishBlock(TaskId source, int version, long originTimeMs, Consumer<QueuedSlice> consumer) {
     RecordBuffer.splitIntoRuns(
-        Bytes.wrap(Objects.requireNonNull(openRecords)),
+        Objects.requireNonNull(openRecords).asBytes(),
         openRecordCount,
         SLICE_BYTES,
         (recordCount, records) -> {

@@ -1,8 +1,8 @@
 package dev.ebb.worker.output;
 
 import dev.ebb.api.codec.Encoder;
+import dev.ebb.runtime.operator.HandoffBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -10,57 +10,43 @@ import java.util.List;
  * its channel would miss the CPU's cache, since other tasks run between a block's batches.
  */
 final class OpenHandoffs {
-  private static final int MAX_RETAINED_BYTES = 128 << 10;
-  private static final int INTS_PER_RECORD = 3;
 
   @FunctionalInterface
   interface ChannelTable {
     Channel getChannel(int targetChain, int targetShard);
   }
 
-  /** Each record after its length. */
-  private Encoder records = new Encoder();
-
-  /** Each record's target chain, target shard and end in {@link #records}. */
-  private int[] headers = {};
-
-  private int headerCount;
+  private final HandoffBuffer records = new HandoffBuffer();
 
   void addRecord(int targetChain, int targetShard, Encoder record) {
-    records.writeVarLong(record.getSize());
-    records.writeRaw(record.getArray(), 0, record.getSize());
-    int index = headerCount;
-    if (index == headers.length) {
-      headers = Arrays.copyOf(headers, 2 * index + INTS_PER_RECORD);
-    }
-    headers[index] = targetChain;
-    headers[index + 1] = targetShard;
-    headers[index + 2] = records.getSize();
-    headerCount = index + INTS_PER_RECORD;
+    records.beginRecord().writeRaw(record.getArray(), 0, record.getSize());
+    records.finishRecord(targetChain, targetShard);
+  }
+
+  void addAll(HandoffBuffer handoffs) {
+    records.addAll(handoffs);
   }
 
   /** Moves the records to their channels, and returns those in the order of their first records. */
   List<Channel> distributeRecords(ChannelTable table) {
     var channels = new ArrayList<Channel>();
-    for (int index = 0, start = 0; index < headerCount; index += INTS_PER_RECORD) {
-      Channel channel = table.getChannel(headers[index], headers[index + 1]);
-      if (channel.reserveBytes(headers[index + 2] - start)) {
+    int recordCount = records.getRecordCount();
+    for (int index = 0; index < recordCount; index++) {
+      Channel channel =
+          table.getChannel(records.getTargetChain(index), records.getTargetShard(index));
+      if (channel.reserveRecord(records.getLength(index))) {
         channels.add(channel);
       }
-      start = headers[index + 2];
     }
-    for (int index = 0, start = 0; index < headerCount; index += INTS_PER_RECORD) {
+    byte[] array = records.getContent().array();
+    for (int index = 0, offset = 0; index < recordCount; index++) {
+      int length = records.getLength(index);
       table
-          .getChannel(headers[index], headers[index + 1])
-          .appendRecord(records.getArray(), start, headers[index + 2] - start);
-      start = headers[index + 2];
-    }
-    if (records.getSize() + Integer.BYTES * headerCount > MAX_RETAINED_BYTES) {
-      records = new Encoder();
-      headers = new int[0];
+          .getChannel(records.getTargetChain(index), records.getTargetShard(index))
+          .appendRecord(array, offset, length);
+      offset += length;
     }
     records.clear();
-    headerCount = 0;
     return channels;
   }
 }

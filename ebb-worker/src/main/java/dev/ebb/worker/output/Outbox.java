@@ -3,6 +3,7 @@ package dev.ebb.worker.output;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.metadata.Layout;
+import dev.ebb.runtime.operator.HandoffBuffer;
 import dev.ebb.worker.format.Block;
 import dev.ebb.worker.format.Input;
 import dev.ebb.worker.format.TaskSnapshot;
@@ -114,6 +115,12 @@ public final class Outbox {
   public void append(int targetChain, int targetShard, Encoder record) {
     openHandoffs.addRecord(targetChain, targetShard, record);
     recordCountsByChain[targetChain]++;
+  }
+
+  /** {@code handoffs} has at least one record, and all go to one chain. */
+  public void appendAll(HandoffBuffer handoffs) {
+    openHandoffs.addAll(handoffs);
+    recordCountsByChain[handoffs.getTargetChain(0)] += handoffs.getRecordCount();
   }
 
   /** Turns the finished block's records into slices. */

@@ -8,6 +8,7 @@ import dev.ebb.cluster.metadata.Layout;
 import dev.ebb.cluster.trace.Trace;
 import dev.ebb.runtime.keyed.TaskState;
 import dev.ebb.runtime.operator.ChainOutput;
+import dev.ebb.runtime.operator.HandoffBuffer;
 import dev.ebb.state.StateUnavailableException;
 import dev.ebb.worker.format.Block;
 import dev.ebb.worker.format.Discontinuity;
@@ -62,6 +63,11 @@ final class TaskOutputs implements ChainOutput {
   @Override
   public void appendHandoff(int targetChain, int targetShard, Encoder record) {
     outbox.append(targetChain, targetShard, record);
+  }
+
+  @Override
+  public void appendHandoffs(HandoffBuffer handoffs) {
+    outbox.appendAll(handoffs);
   }
 
   @Override
