@@ -68,6 +68,15 @@ public abstract class KeyBatch {
     return false;
   }
 
+  /**
+   * Does {@link #updateLink} and {@link TaskStore#read} at once if the link predicts {@code key},
+   * and that has a value which has been read before. Otherwise it returns {@link #NOT_CACHED}.
+   */
+  public int tryReadLinked(
+      int index, int link, Encoder key, int offset, byte[] target, int length) {
+    return NOT_CACHED;
+  }
+
   /** Removes all keys. */
   public void clear() {
     keys.clear();

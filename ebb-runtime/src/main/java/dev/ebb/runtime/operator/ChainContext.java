@@ -292,8 +292,15 @@ final class ChainContext {
   }
 
   /** Returns the position of the record that is being offered. */
+  long peekInputPosition() {
+    return RecordPositions.derivePosition(inputParentPosition, nextInputIndex);
+  }
+
+  /** Like {@link #peekInputPosition}, and moves to the next record. */
   long takeInputPosition() {
-    return RecordPositions.derivePosition(inputParentPosition, nextInputIndex++);
+    long position = peekInputPosition();
+    nextInputIndex++;
+    return position;
   }
 
   void reportKey(Edge edge, Object key) {

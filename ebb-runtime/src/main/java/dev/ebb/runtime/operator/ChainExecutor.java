@@ -65,6 +65,7 @@ public final class ChainExecutor {
   /** The operators that wait in mid-batch for the later ones to take their outputs, ascending. */
   private final IntArrayList pausedIndexes = new IntArrayList();
 
+  private @Nullable HandoffReader lastReader;
   private boolean isLoaded;
   private Consumer<String> stageObserver = _ -> {};
 
@@ -363,12 +364,26 @@ public final class ChainExecutor {
     return Objects.requireNonNull(prefix).restoreBatch(batch);
   }
 
+  /**
+   * Offers from 1 to {@code maxCount} of {@code handoffs}, which each follow their length, and
+   * returns their number.
+   */
+  public int offerHandoffs(Decoder handoffs, int senderVersion, int maxCount) {
+    int count = lastReader == null ? 0 : lastReader.readRun(handoffs, senderVersion, maxCount);
+    if (count > 0) {
+      return count;
+    }
+    offerHandoff(handoffs.readBytes(), senderVersion);
+    return 1;
+  }
+
   /** Offers a record that another task's {@link ChainOutput#appendHandoff} received. */
   public void offerHandoff(Bytes encoded, int senderVersion) {
     decoder.reset(encoded.array(), encoded.offset(), encoded.length());
     long header = decoder.readVarLong();
     int linkIndex = (int) HandoffHeader.getLinkIndex(header);
     HandoffReader reader = readersByLink[linkIndex];
+    lastReader = reader;
     long position = chain.takeInputPosition();
     if (reader == null) {
       if (!HandoffHeader.isWatermark(header)) {

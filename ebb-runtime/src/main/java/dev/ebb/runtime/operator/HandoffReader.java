@@ -95,7 +95,53 @@ final class HandoffReader implements CallSite {
   }
 
   /**
-   * Writes the record that {@link #readRecord} has failed on as a replayable dead letter, in its
+   * Reads up to {@code maxCount} of {@code handoffs} while they are this link's and need nothing
+   * but their codec and the key selector. Returns their number. It stops before one that fails,
+   * which {@link #readRecord} then handles.
+   */
+  int readRun(Decoder handoffs, int senderVersion, int maxCount) {
+    Function<Object, Object> selector = keySelector;
+    if (selector == null
+        || keyType == null
+        || senderVersion != version
+        || chain.keyObserver != null
+        || chain.guard.hasSkips()) {
+      return 0;
+    }
+    chain.guard.enterSite(this);
+    Bytes start = handoffs.readRaw(0);
+    int endOffset = start.offset() + handoffs.getRemaining();
+    int nextOffset = start.offset();
+    int count = 0;
+    Decoder input = decoder;
+    BatchKeys keys = chain.getKeys();
+    for (; count < maxCount && nextOffset < endOffset; count++) {
+      input.reset(start.array(), nextOffset, endOffset - nextOffset);
+      int recordLength = input.readLength();
+      int recordOffset = input.advance(0);
+      input.reset(start.array(), recordOffset, recordLength);
+      position = chain.peekInputPosition();
+      Object record;
+      Object key;
+      try {
+        if (input.readVarLong() != HandoffHeader.ofRecord(linkIndex)) {
+          break;
+        }
+        record = Objects.requireNonNull(codec.decode(input));
+        key = Objects.requireNonNull(selector.apply(record));
+      } catch (Exception | AssertionError | StackOverflowError _) {
+        break;
+      }
+      target.getInputs().add(record, keys.add(key), chain.takeInputPosition(), edge);
+      callNumber++;
+      nextOffset = recordOffset + recordLength;
+    }
+    handoffs.advance(nextOffset - start.offset());
+    return count;
+  }
+
+  /**
+   * * Writes the record that {@link #readRecord} has failed on as a replayable dead letter, in its
    * sender's encoding. Returns false if the end of the record's key is unknown.
    */
   boolean tryRejectRecord(int senderVersion, Throwable cause) {

@@ -49,6 +49,14 @@ abstract class Operator implements Context<Object>, CallSite {
   private int callOutputCount;
   private long callNumber;
   private long failureCount;
+  private boolean hasMissedInBatch;
+
+  /**
+   * While it is false, misses are so rare that only a batch's second one repays {@link
+   * #startReads}.
+   */
+  private boolean hasSpeculationMissed = true;
+
   private @Nullable RandomGenerator random;
   private @Nullable StageCounters counters;
 
@@ -183,6 +191,7 @@ abstract class Operator implements Context<Object>, CallSite {
       }
     }
     inputs = null;
+    hasMissedInBatch = false;
     inputCapacity = batch.suggestCapacity();
     nextInputIndex = 0;
     outputs.routeRecords();
@@ -382,8 +391,13 @@ abstract class Operator implements Context<Object>, CallSite {
       runLoop(loop, batch);
     } catch (StateUnavailableException e) {
       abortCall();
-      if (!chain.isSpeculative) {
-        startReads(batch, nextInputIndex);
+      if (chain.isSpeculative) {
+        hasSpeculationMissed = true;
+      } else {
+        if (hasMissedInBatch || hasSpeculationMissed) {
+          startReads(batch, nextInputIndex);
+        }
+        hasMissedInBatch = true;
         throw e;
       }
     } catch (Exception | AssertionError e) {
@@ -404,6 +418,7 @@ abstract class Operator implements Context<Object>, CallSite {
 
   /** Runs the rest of a stalled batch without effect, so that its remote reads overlap. */
   private void startReads(RecordBatch batch, int stalledIndex) {
+    hasSpeculationMissed = false;
     chain.isSpeculative = true;
     try {
       // The field lets describeCall name the record if one of these calls fails.

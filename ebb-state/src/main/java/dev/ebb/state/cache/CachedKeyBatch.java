@@ -152,6 +152,24 @@ final class CachedKeyBatch extends KeyBatch {
   }
 
   @Override
+  public int tryReadLinked(
+      int index, int link, Encoder key, int offset, byte[] target, int length) {
+    long owner = getEntry(index);
+    long entry =
+        owner == CacheEntry.NONE || CacheEntry.getLinkCount(owner) <= link
+            ? CacheEntry.NONE
+            : links.getTarget(owner, link);
+    if (!CacheEntry.isLiveEntryOf(entry, key)
+        || CacheEntry.getValueLength(entry) < 0
+        || !cache.tryRecordRepeatedAccess(entry)) {
+      return NOT_CACHED;
+    }
+    EntryLinks.setOffset(owner, link, entry, offset);
+    CacheEntry.readValue(entry, Objects.checkIndex(offset, Integer.MAX_VALUE), target, length);
+    return CacheEntry.getValueLength(entry);
+  }
+
+  @Override
   public void clear() {
     super.clear();
     searchedCount = 0;

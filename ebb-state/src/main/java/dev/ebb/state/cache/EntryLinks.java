@@ -10,7 +10,7 @@ package dev.ebb.state.cache;
 final class EntryLinks {
   private static final int GENERATION_COUNT = 1024;
   private static final int ADDRESS_SHIFT = 16;
-  private static final int OFFSET_UNIT_BYTES = 16;
+  private static final int OFFSET_UNIT_BYTES = 8;
   private static final int MAX_OFFSET_UNITS = (1 << ADDRESS_SHIFT) - 1;
 
   private final Prefetcher prefetcher;
@@ -30,12 +30,17 @@ final class EntryLinks {
   }
 
   void setTarget(long owner, int link, long target, int valueOffset) {
-    long address = CacheEntry.getLinkAddress(owner, link);
+    setOffset(owner, link, target, valueOffset);
+    NativeMemory.setInt(
+        CacheEntry.getLinkAddress(owner, link) + Long.BYTES, generations[getRegion(target)]);
+  }
+
+  /** Like {@link #setTarget}, for a link that has {@code target} already. */
+  static void setOffset(long owner, int link, long target, int valueOffset) {
     long offset = target == CacheEntry.NONE ? 0 : CacheEntry.locateValue(target, valueOffset);
     NativeMemory.setLong(
-        address,
+        CacheEntry.getLinkAddress(owner, link),
         (target << ADDRESS_SHIFT) | Math.min(offset / OFFSET_UNIT_BYTES, MAX_OFFSET_UNITS));
-    NativeMemory.setInt(address + Long.BYTES, generations[getRegion(target)]);
   }
 
   /** Loads the targets of the first {@code count} of {@code owners} into the CPU's cache. */
@@ -62,6 +67,7 @@ final class EntryLinks {
   }
 
   private static int getRegion(long address) {
-    return (int) (address / SharedCache.MAX_PAGE_BYTES) & (GENERATION_COUNT - 1);
+    return (int) (Long.divideUnsigned(address, SharedCache.MAX_PAGE_BYTES))
+        & (GENERATION_COUNT - 1);
   }
 }

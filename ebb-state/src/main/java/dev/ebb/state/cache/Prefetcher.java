@@ -75,7 +75,7 @@ final class Prefetcher {
           NativeMemory.getInt(entry)
               + NativeMemory.getInt(entry + CacheEntry.KEY_OFFSET + Integer.BYTES)
               + NativeMemory.getInt(address)
-              + NativeMemory.getInt(address + CACHE_LINE_BYTES - Integer.BYTES);
+              + NativeMemory.getInt(address + CACHE_LINE_BYTES);
     }
     rangeEnd = 0;
     checksum += sum;

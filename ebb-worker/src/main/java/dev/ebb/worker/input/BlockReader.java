@@ -112,8 +112,7 @@ public final class BlockReader {
         offerNextMessage(executor);
         count++;
       } else if (handoffs.getRemaining() > 0) {
-        executor.offerHandoff(handoffs.readBytes(), sliceVersion);
-        count++;
+        count += executor.offerHandoffs(handoffs, sliceVersion, maxCount - count);
       } else if (nextInputIndex < block.inputs().size()) {
         Input input = block.inputs().get(nextInputIndex++);
         if (input instanceof Input.Parsed) {
