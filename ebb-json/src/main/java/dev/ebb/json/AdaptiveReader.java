@@ -9,12 +9,12 @@ import org.jspecify.annotations.Nullable;
  * give the same result, so threads may race on an instance's fields.
  */
 final class AdaptiveReader implements ValueReader {
-  /** One in this many of the objects that miss the compiled layouts has its own put first. */
+  /** One in this many of the objects that miss the first compiled layout has its own put first. */
   static final int SAMPLE_PERIOD = 256;
 
   private static final int MAX_LAYOUT_COUNT = 16;
 
-  private record Compiled(Literal firstLiteral, ValueReader reader) {}
+  private record Compiled(ObjectLayout layout, Literal firstLiteral, ValueReader reader) {}
 
   private final RecordReader generalReader;
   private final SequencedMap<ObjectLayout, Compiled> compiledByLayout = new LinkedHashMap<>();
@@ -31,10 +31,15 @@ final class AdaptiveReader implements ValueReader {
       return null;
     }
     int start = scanner.getPosition();
-    for (Compiled candidate : candidates) {
+    Compiled[] current = candidates;
+    for (int index = 0; index < current.length; index++) {
+      Compiled candidate = current[index];
       if (candidate.firstLiteral.isNext(scanner) && !scanner.hasRewound()) {
         Object value = candidate.reader.readValue(scanner);
         if (!scanner.hasFailed()) {
+          if (index > 0 && ++missCount % SAMPLE_PERIOD == 0) {
+            preferLayout(candidate.layout);
+          }
           return value;
         }
         scanner.rewindTo(start);
@@ -58,7 +63,7 @@ final class AdaptiveReader implements ValueReader {
   private synchronized void preferLayout(ObjectLayout layout) {
     Compiled compiled = compiledByLayout.get(layout);
     if (compiled == null && compiledByLayout.size() < MAX_LAYOUT_COUNT) {
-      compiled = new Compiled(layout.getFirstLiteral(), layout.compileReader());
+      compiled = new Compiled(layout, layout.getFirstLiteral(), layout.compileReader());
     }
     if (compiled != null) {
       compiledByLayout.putFirst(layout, compiled);

@@ -14,6 +14,7 @@ import dev.ebb.api.codec.Encoder;
 public abstract class KeyBatch {
   public static final int MAX_LINK_COUNT = 7;
   public static final int NOT_CACHED = -1;
+  public static final int NO_CELL = -2;
 
   /** How many bytes after its range {@link #copyRange} may overwrite. */
   public static final int COPY_SLACK_BYTES = 32;
@@ -44,6 +45,20 @@ public abstract class KeyBatch {
    * @throws StateUnavailableException if a block must be fetched first
    */
   public abstract int openValue(int index);
+
+  /**
+   * Copies the rest of the {@linkplain Cells cell} of {@code column} that starts with {@code
+   * marker} to {@code target}, and returns its length or {@link #NO_CELL}. It returns {@link
+   * #NOT_CACHED} for a cell with another marker, and unless the value is a short, cached row.
+   */
+  public int tryCopyCell(int index, int column, byte marker, byte[] target) {
+    return NOT_CACHED;
+  }
+
+  /** Returns false unless the value is a short, cached row that has a cell with the same header. */
+  public boolean tryOverwriteCell(int index, Encoder cell) {
+    return false;
+  }
 
   /** Returns a byte of the open value. */
   public abstract byte getByte(int offset);

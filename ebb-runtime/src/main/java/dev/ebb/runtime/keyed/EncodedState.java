@@ -9,6 +9,7 @@ import dev.ebb.api.codec.Encoder;
 import dev.ebb.api.codec.Schema;
 import dev.ebb.api.state.BlobState;
 import dev.ebb.runtime.keyed.compat.StateUpgrade;
+import dev.ebb.state.Cells;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -40,10 +41,11 @@ public final class EncodedState {
     }
     var cells = new ArrayList<Cell>();
     for (var row = new Decoder(value); row.getRemaining() > 0; ) {
-      int firstByte = row.readByte();
-      int secondByte = row.readByte();
-      String columnName = state.getTableName(ValueRows.decodeColumn(firstByte, secondByte));
-      cells.add(new Cell(columnName, row.readRaw(ValueRows.decodeLength(secondByte))));
+      int header = Cells.readHeader(value.array(), row.advance(Cells.HEADER_BYTES));
+      cells.add(
+          new Cell(
+              state.getTableName(Cells.getColumn(header)),
+              row.readRaw(Cells.getContentLength(header))));
     }
     return cells;
   }
@@ -52,9 +54,9 @@ public final class EncodedState {
   public static Bytes encodeRow(TaskState state, List<Cell> cells) {
     var row = new Encoder();
     for (Cell cell : cells) {
-      int offset = row.extend(ValueRows.HEADER_BYTES);
+      int offset = row.extend(Cells.HEADER_BYTES);
       int column = state.openTable(cell.tableName);
-      ValueRows.writeHeader(row.getArray(), offset, column, cell.value.length());
+      Cells.writeHeader(row.getArray(), offset, Cells.createHeader(column, cell.value.length()));
       REMAINING_BYTES.encode(cell.value, row);
     }
     return row.asBytes();

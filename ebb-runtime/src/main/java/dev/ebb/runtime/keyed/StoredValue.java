@@ -7,6 +7,7 @@ import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.api.state.ValueState;
 import dev.ebb.runtime.jit.ClassCopies;
 import dev.ebb.runtime.schema.TaggedCodec;
+import dev.ebb.state.KeyBatch;
 import java.lang.invoke.MethodHandles;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -72,6 +73,18 @@ public class StoredValue<V> implements ValueState<V>, Prefetchable {
 
   /** Returns the rest of the current key's cell if it starts with {@code marker}. */
   final @Nullable Decoder openMarkedCell(byte marker) {
+    int length =
+        column.exists()
+            ? rows.tryCopyCell(keys.getRowIndex(), column.getNumber(), marker)
+            : KeyBatch.NO_CELL;
+    if (length >= 0) {
+      return rows.getCopiedCell(length);
+    }
+    foundCell = ValueRows.NO_CELL;
+    return length == KeyBatch.NO_CELL ? null : searchMarkedCell(marker);
+  }
+
+  private @Nullable Decoder searchMarkedCell(byte marker) {
     int cell = findCell();
     foundCell = cell;
     return cell == ValueRows.NO_CELL ? null : rows.openMarkedCell(cell, marker);

@@ -22,8 +22,11 @@ final class TaggedValueTemplate<V> extends StoredValue<V> {
   @Override
   public V get() {
     Decoder body = openMarkedCell(marker);
-    V value = body == null ? null : bodyCodec.decode(body);
-    return value != null ? value : finishGet();
+    if (body == null) {
+      return finishGet();
+    }
+    V value = bodyCodec.decode(body);
+    return value != null ? value : super.get();
   }
 
   @Override

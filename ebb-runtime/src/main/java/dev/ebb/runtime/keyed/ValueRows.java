@@ -4,6 +4,7 @@ import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
+import dev.ebb.state.Cells;
 import dev.ebb.state.KeyBatch;
 import dev.ebb.state.StateUnavailableException;
 import dev.ebb.state.TaskStore;
@@ -11,16 +12,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The rows of a batch's keys. A row holds the small values of one key, from all stages of a chain,
- * in one entry of the store. It is a sequence of cells: a header of two bytes, and the content. The
- * header has the column's low 8 bits, then its ninth bit above the 7 bits of the content's length.
+ * in one entry of the store. It is a sequence of {@link Cells}.
  *
  * <p>A cell is read and overwritten within the cached entry.
  */
 final class ValueRows {
-  static final int MAX_COLUMN = 511;
-  static final int MAX_VALUE_BYTES = Byte.MAX_VALUE;
-  static final int NO_CELL = -1;
-  static final int HEADER_BYTES = 2;
+  static final int MAX_COLUMN = Cells.MAX_COLUMN;
+  static final int MAX_VALUE_BYTES = Cells.MAX_CONTENT_BYTES;
+  static final int NO_CELL = KeyBatch.NO_CELL;
+
+  private static final int HEADER_BYTES = Cells.HEADER_BYTES;
 
   /** A scan of fewer cells costs less than a cursor. */
   private static final int MIN_CURSOR_CELL_COUNT = 12;
@@ -51,24 +52,25 @@ final class ValueRows {
   /** Returns a copy of {@code row} in which each column has its number in {@code tableNumbers}. */
   static Bytes renumberColumns(Bytes row, int[] tableNumbers) {
     byte[] copy = row.toByteArray();
-    for (int cell = 0; cell < copy.length; cell += HEADER_BYTES + decodeLength(copy[cell + 1])) {
-      int column = decodeColumn(copy[cell], copy[cell + 1]);
-      writeHeader(copy, cell, tableNumbers[column], decodeLength(copy[cell + 1]));
+    for (int cell = 0; cell < copy.length; ) {
+      int header = Cells.readHeader(copy, cell);
+      int length = Cells.getContentLength(header);
+      Cells.writeHeader(
+          copy, cell, Cells.createHeader(tableNumbers[Cells.getColumn(header)], length));
+      cell += HEADER_BYTES + length;
     }
     return Bytes.wrap(copy);
   }
 
-  static void writeHeader(byte[] row, int cell, int column, int contentLength) {
-    row[cell] = (byte) column;
-    row[cell + 1] = (byte) ((column >> 1 & 0x80) | contentLength);
+  /** Returns the length of what {@link #getCopiedCell} reads. See {@link KeyBatch#tryCopyCell}. */
+  int tryCopyCell(int row, int column, byte marker) {
+    state.probeStack();
+    return keys.tryCopyCell(row, column, marker, content);
   }
 
-  static int decodeColumn(int firstByte, int secondByte) {
-    return (firstByte & 0xFF) | (secondByte & 0x80) << 1;
-  }
-
-  static int decodeLength(int secondByte) {
-    return secondByte & MAX_VALUE_BYTES;
+  Decoder getCopiedCell(int length) {
+    decoder.reset(content, 0, length);
+    return decoder;
   }
 
   /** Returns the column's cell, which is valid until the store's next use, or {@link #NO_CELL}. */
@@ -110,9 +112,9 @@ final class ValueRows {
   private int scanCells(int start, int end, int column) {
     skippedCellCount = 0;
     for (int cell = start; cell < end; skippedCellCount++) {
-      byte secondByte = keys.getByte(cell + 1);
-      int contentLength = decodeLength(secondByte);
-      if (decodeColumn(keys.getByte(cell), secondByte) == column) {
+      int header = Byte.toUnsignedInt(keys.getByte(cell)) | keys.getByte(cell + 1) << Byte.SIZE;
+      int contentLength = Cells.getContentLength(header);
+      if (Cells.getColumn(header) == column) {
         cellLength = contentLength;
         return cell;
       }
@@ -152,7 +154,16 @@ final class ValueRows {
   }
 
   void putNewValue(int row, int column) {
-    writeHeader(newCell.getArray(), 0, column, getNewValueLength());
+    Cells.writeHeader(newCell.getArray(), 0, Cells.createHeader(column, getNewValueLength()));
+    state.probeStack();
+    if (keys.tryOverwriteCell(row, newCell)) {
+      hasUsedStore = true;
+    } else {
+      resizeCell(row, column);
+    }
+  }
+
+  private void resizeCell(int row, int column) {
     int cell = findCell(row, column);
     replaceRange(
         row, cell == NO_CELL ? rowLength : cell, cell == NO_CELL ? 0 : HEADER_BYTES + cellLength);
@@ -190,8 +201,7 @@ final class ValueRows {
 
   private Decoder openRange(int offset, int length) {
     keys.copyRange(offset, length, content, 0);
-    decoder.reset(content, 0, length);
-    return decoder;
+    return getCopiedCell(length);
   }
 
   private int loadRow(int row) {

@@ -93,7 +93,7 @@ final class CellSplitter {
   private void writeColumn(byte[] array, ColumnKind kind, Encoder output) {
     boolean isComplete =
         switch (kind) {
-          case VARINT -> takeVarints(array);
+          case VARINT -> tryTakeBytes(array) || takeVarints(array);
           case TEXT -> takeTexts(array);
           default -> takeFixedCells(array, kind.width);
         };
@@ -229,6 +229,24 @@ final class CellSplitter {
       allFailures |= failure;
     }
     return allFailures >= 0;
+  }
+
+  /** Like {@link #takeVarints}, but gives up at the first record without a varint of one byte. */
+  private boolean tryTakeBytes(byte[] array) {
+    int[] cursors = this.cursors;
+    int[] nextCursors = this.nextCursors;
+    int[] ends = this.ends;
+    long[] cells = this.cells;
+    for (int index = 0, count = activeCount; index < count; index++) {
+      int cursor = cursors[index];
+      byte cell = array[cursor];
+      if (cell < 0 || cursor == ends[index]) {
+        return false;
+      }
+      cells[index] = cell;
+      nextCursors[index] = cursor + 1;
+    }
+    return true;
   }
 
   /** Like {@link #takeVarints}. */

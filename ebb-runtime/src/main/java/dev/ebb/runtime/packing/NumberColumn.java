@@ -160,13 +160,29 @@ public final class NumberColumn {
     byte[] array = output.getArray();
     long word = 0;
     int bitCount = 0;
-    for (int index = 0; index < count; index++) {
-      word |= (values[index] - base) >>> shift << bitCount;
-      Words.setWord(array, offset, word);
-      int byteCount = (bitCount + width) >>> 3;
-      offset += byteCount;
-      bitCount = (bitCount + width) & 7;
-      word = width == Long.SIZE ? 0 : word >>> (byteCount << 3);
+    int index = 0;
+    // Narrow numbers share a store.
+    for (int groupSize =
+            width <= MAX_UNALIGNED_WIDTH / 4 ? 4 : width <= MAX_UNALIGNED_WIDTH / 2 ? 2 : 1;
+        index < count;
+        groupSize = 1) {
+      for (int groupBits = groupSize * width; index + groupSize <= count; index += groupSize) {
+        long group = (values[index] - base) >>> shift;
+        if (groupSize > 1) {
+          group |= (values[index + 1] - base) >>> shift << width;
+        }
+        if (groupSize > 2) {
+          group |=
+              ((values[index + 2] - base) >>> shift | (values[index + 3] - base) >>> shift << width)
+                  << 2 * width;
+        }
+        word |= group << bitCount;
+        Words.setWord(array, offset, word);
+        int byteCount = (bitCount + groupBits) >>> 3;
+        offset += byteCount;
+        bitCount = (bitCount + groupBits) & 7;
+        word = width == Long.SIZE ? 0 : word >>> (byteCount << 3);
+      }
     }
   }
 

@@ -2,6 +2,7 @@ package dev.ebb.state.cache;
 
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Encoder;
+import dev.ebb.state.Cells;
 import dev.ebb.state.KeyBatch;
 import dev.ebb.state.TaskStore;
 import dev.ebb.state.format.KeyHash;
@@ -13,6 +14,9 @@ import java.util.Objects;
  * only while the task has freed no page since, and while its entry has not been replaced.
  */
 final class CachedKeyBatch extends KeyBatch {
+  /** A longer row may have too many cells for a scan from its start. */
+  private static final int MAX_SHORT_ROW_BYTES = 192;
+
   private final TaskCache cache;
   private final HashIndex hashIndex;
   private final Prefetcher prefetcher;
@@ -95,6 +99,34 @@ final class CachedKeyBatch extends KeyBatch {
   }
 
   @Override
+  public int tryCopyCell(int index, int column, byte marker, byte[] target) {
+    long cell = findCell(getEntry(index), Cells.createHeader(column, 0));
+    if (cell < 0) {
+      return (int) cell;
+    }
+    int length = Cells.getContentLength(getHeader(cell)) - 1;
+    if (length < 0 || NativeMemory.getByte(cell + Cells.HEADER_BYTES) != marker) {
+      return NOT_CACHED;
+    }
+    NativeMemory.readWords(cell + Cells.HEADER_BYTES + 1, target, 0, length);
+    return length;
+  }
+
+  @Override
+  public boolean tryOverwriteCell(int index, Encoder content) {
+    long entry = getEntry(index);
+    int header = Cells.readHeader(content.getArray(), 0);
+    long cell = findCell(entry, header & Cells.COLUMN_MASK);
+    if (cell < 0 || getHeader(cell) != header) {
+      return false;
+    }
+    cache.prepareOverwrite(entry);
+    NativeMemory.write(
+        cell, content.getArray(), 0, Cells.HEADER_BYTES + Cells.getContentLength(header));
+    return true;
+  }
+
+  @Override
   public byte getByte(int offset) {
     return NativeMemory.getByte(openAddress + Objects.checkIndex(offset, openLength));
   }
@@ -174,6 +206,26 @@ final class CachedKeyBatch extends KeyBatch {
     super.clear();
     searchedCount = 0;
     openLength = 0;
+  }
+
+  /** Returns the address of a cell, {@link #NO_CELL} or {@link #NOT_CACHED}. */
+  private static long findCell(long entry, int columnBits) {
+    if (entry == CacheEntry.NONE || CacheEntry.getValueLength(entry) > MAX_SHORT_ROW_BYTES) {
+      return NOT_CACHED;
+    }
+    long cell = CacheEntry.getValueAddress(entry);
+    for (long end = cell + CacheEntry.getValueLength(entry); cell < end; ) {
+      int header = getHeader(cell);
+      if ((header & Cells.COLUMN_MASK) == columnBits) {
+        return cell;
+      }
+      cell += Cells.HEADER_BYTES + Cells.getContentLength(header);
+    }
+    return NO_CELL;
+  }
+
+  private static int getHeader(long cell) {
+    return (char) NativeMemory.getLong(cell);
   }
 
   /** Returns {@link CacheEntry#NONE} if the key is not cached. */
