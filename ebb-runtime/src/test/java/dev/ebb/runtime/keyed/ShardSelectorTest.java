@@ -3,6 +3,7 @@ package dev.ebb.runtime.keyed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ebb.api.KeyType;
+import dev.ebb.api.codec.DecimalText;
 import java.nio.charset.StandardCharsets;
 import java.util.Random;
 import org.apache.kafka.common.utils.Utils;
@@ -22,6 +23,17 @@ class ShardSelectorTest {
     }
     assertAgrees(KeyType.LONG, Long.MIN_VALUE);
     assertAgrees(KeyType.STRING, "");
+  }
+
+  @Test
+  void hashesAShortNumberInOneWord() {
+    var random = new Random(1);
+    for (int step = 0; step < 10_000; step++) {
+      long number = random.nextLong(100_000_000) >> random.nextInt(28);
+      assertThat(ShardSelector.hashWord(DecimalText.encodeWord(number)))
+          .as("key %s", number)
+          .isEqualTo(selector.computeHash(KeyType.STRING, Long.toString(number)));
+    }
   }
 
   private <K> void assertAgrees(KeyType<K> keyType, K key) {

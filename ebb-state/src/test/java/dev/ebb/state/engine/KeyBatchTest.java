@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Encoder;
+import dev.ebb.state.Cells;
 import dev.ebb.state.KeyBatch;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +28,7 @@ final class KeyBatchTest {
   private final StoreClient client = cluster.addNode(CACHE_BYTES).open(TASK, List.of());
   private final KeyBatch batch = client.store.createKeyBatch();
   private final Map<Integer, Bytes> model = new HashMap<>();
+  private int linkedReadCount;
 
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
@@ -44,6 +47,28 @@ final class KeyBatchTest {
       }
     }
     model.forEach((id, value) -> assertThat(readStored(id)).isEqualTo(value));
+    assertThat(linkedReadCount).isPositive();
+  }
+
+  @Test
+  void overwritesOnlyACellOfTheSameColumnAndLength() {
+    client.runTransaction(
+        () -> client.store.put(encodeKey(0), new byte[] {1, (byte) 0x82, 9, 5, 1, 2, 9, 6}, 0, 8));
+    beginBatch(0);
+    byte[] content = new byte[2 * KeyBatch.COPY_SLACK_BYTES];
+
+    assertThat(batch.tryOverwriteCell(0, createCell(1, 9, 7, 7))).isFalse();
+    assertThat(batch.tryOverwriteCell(0, createCell(2, 9, 7))).isFalse();
+    assertThat(batch.tryOverwriteCell(0, createCell(1, 9, 7))).isTrue();
+
+    assertThat(batch.tryCopyCell(0, 2, (byte) 9, content)).isEqualTo(KeyBatch.NO_CELL);
+    assertThat(batch.tryCopyCell(0, 1, (byte) 8, content)).isEqualTo(KeyBatch.NOT_CACHED);
+    assertThat(batch.tryCopyCell(0, 257, (byte) 9, content)).isOne();
+    assertThat(content[0]).isEqualTo((byte) 5);
+    assertThat(batch.tryCopyCell(0, 1, (byte) 9, content)).isOne();
+    assertThat(content[0]).isEqualTo((byte) 7);
+    client.store.rollback();
+    assertThat(readStored(0).toByteArray()).endsWith(9, 6);
   }
 
   @Test
@@ -58,6 +83,14 @@ final class KeyBatchTest {
     assertThat(batch.updateLink(0, 0, encodeKey(2), Integer.MAX_VALUE)).isTrue();
     batch.prefetchLinks(0);
     client.assertRange(0, 3, 10);
+  }
+
+  private static Encoder createCell(int column, int... content) {
+    var cell = new Encoder();
+    int offset = cell.extend(Cells.HEADER_BYTES);
+    Cells.writeHeader(cell.getArray(), offset, Cells.createHeader(column, content.length));
+    Arrays.stream(content).forEach(cell::writeByte);
+    return cell;
   }
 
   private void beginBatch(int... ids) {
@@ -82,6 +115,7 @@ final class KeyBatchTest {
             writes.put(row, changeRow(index, expected, random));
           }
           int target = ROW_COUNT + 2 * row + (random.nextInt(8) == 0 ? 1 : 0);
+          assertLinkedRead(index, link, target);
           batch.updateLink(index, link, encodeKey(target), random.nextInt(3000));
           assertThat(client.getNow(encodeKey(target))).isEqualTo(model.get(target));
           if (random.nextInt(4) == 0) {
@@ -95,6 +129,15 @@ final class KeyBatchTest {
           }
         });
     model.putAll(writes);
+  }
+
+  private void assertLinkedRead(int index, int link, int target) {
+    byte[] content = new byte[1000];
+    int length = batch.tryReadLinked(index, link, encodeKey(target), 0, content, content.length);
+    if (length != KeyBatch.NOT_CACHED) {
+      linkedReadCount++;
+      assertThat(new Bytes(content, 0, length)).isEqualTo(model.get(target));
+    }
   }
 
   private Bytes changeRow(int index, Bytes expected, SplittableRandom random) {
