@@ -174,7 +174,7 @@ public final class NumberColumn {
         if (groupSize > 2) {
           group |=
               ((values[index + 2] - base) >>> shift | (values[index + 3] - base) >>> shift << width)
-                  << 2 * width;
+                  << (2 * width);
         }
         word |= group << bitCount;
         Words.setWord(array, offset, word);

@@ -67,7 +67,6 @@ final class EntryLinks {
   }
 
   private static int getRegion(long address) {
-    return (int) (Long.divideUnsigned(address, SharedCache.MAX_PAGE_BYTES))
-        & (GENERATION_COUNT - 1);
+    return (int) Long.divideUnsigned(address, SharedCache.MAX_PAGE_BYTES) & (GENERATION_COUNT - 1);
   }
 }
