@@ -45,6 +45,9 @@ final class StandbyPlacement {
   /** After this time without a ready standby, a task tries another worker. */
   private static final long READY_TIMEOUT_NANOS = Duration.ofSeconds(60).toNanos();
 
+  /** For this time after its start or a task's arrival, a worker compiles code and catches up. */
+  private static final long SETTLING_NANOS = Duration.ofSeconds(10).toNanos();
+
   private record Assignment(Route source, Incarnation worker, long deadlineNanos) {}
 
   private final EventLoop loop;
@@ -53,6 +56,8 @@ final class StandbyPlacement {
   private final Reports reports;
   private final BiConsumer<Incarnation, ControlMessage> sender;
   private final Map<TaskId, Assignment> assignments = new TreeMap<>();
+  private final Map<TaskId, Incarnation> lastOwners = new HashMap<>();
+  private final Map<Incarnation, Long> changeNanosByWorker = new HashMap<>();
   private final Map<Incarnation, Set<Route>> readyByWorker = new LinkedHashMap<>();
   private final Map<Incarnation, AssignStandbys> sentMessages = new HashMap<>();
 
@@ -103,12 +108,16 @@ final class StandbyPlacement {
     readyByWorker.keySet().removeIf(membership::isFenced);
     sentMessages.keySet().removeIf(membership::isFenced);
     var routesByOwner = new LinkedHashMap<Incarnation, List<Route>>();
-    var spread = new StandbySpread(listCandidates(), loop.getRandom());
+    StandbySpread spread = createSpread();
     for (Route route : ownerships.listLiveRoutes()) {
       routesByOwner.computeIfAbsent(route.owner(), _ -> new ArrayList<>()).add(route);
-      Assignment assignment = updateAssignment(route, migrationTargets.apply(route.task()));
+      NodeId targetNode = migrationTargets.apply(route.task());
+      Assignment assignment = updateAssignment(route, targetNode);
       if (assignment != null) {
         spread.addStandby(route.owner(), assignment.worker, reports.getTaskLoad(route.task()));
+        if (targetNode != null || findReadyStandby(route) == null) {
+          spread.markBusy(assignment.worker);
+        }
       }
     }
     routesByOwner.forEach(
@@ -120,6 +129,25 @@ final class StandbyPlacement {
           placeStandbys(routes.stream().filter(isStaying).filter(this::isRunning).toList(), spread);
           sendAssignments(owner, routes);
         });
+  }
+
+  private StandbySpread createSpread() {
+    long nowNanos = loop.getNanoTime();
+    changeNanosByWorker.keySet().removeIf(membership::isFenced);
+    for (Route route : ownerships.listLiveRoutes()) {
+      if (!route.owner().equals(lastOwners.put(route.task(), route.owner()))) {
+        changeNanosByWorker.put(route.owner(), nowNanos);
+      }
+    }
+    List<NodeDescriptor> candidates = listCandidates();
+    var spread = new StandbySpread(candidates, loop.getRandom());
+    for (NodeDescriptor worker : candidates) {
+      long changeNanos = changeNanosByWorker.computeIfAbsent(worker.incarnation(), _ -> nowNanos);
+      if (nowNanos - changeNanos < SETTLING_NANOS) {
+        spread.markBusy(worker.incarnation());
+      }
+    }
+    return spread;
   }
 
   private @Nullable Assignment updateAssignment(Route route, @Nullable NodeId targetNode) {
@@ -158,9 +186,12 @@ final class StandbyPlacement {
     if (unready.isEmpty() && !routes.isEmpty()) {
       Route route = routes.get(loop.getRandom().nextInt(routes.size()));
       Incarnation current = Objects.requireNonNull(findReadyStandby(route));
-      assignStandby(
-          route,
-          spread.improveStandby(getOwner(route), current, reports.getTaskLoad(route.task())));
+      Incarnation next =
+          spread.improveStandby(getOwner(route), current, reports.getTaskLoad(route.task()));
+      if (!next.equals(current)) {
+        assignStandby(route, next);
+        spread.markBusy(next);
+      }
     }
   }
 

@@ -4,8 +4,10 @@ import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.metadata.NodeDescriptor;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +36,7 @@ final class StandbySpread {
   private final RandomGenerator random;
   private final Map<Pair, Double> pairCosts = new HashMap<>();
   private final Map<Incarnation, Double> totalCosts = new HashMap<>();
+  private final Set<Incarnation> busyWorkers = new HashSet<>();
 
   StandbySpread(List<NodeDescriptor> workers, RandomGenerator random) {
     this.workers = workers;
@@ -44,6 +47,11 @@ final class StandbySpread {
   /** Counts a standby on {@code worker} of a task that uses {@code taskLoad} of a core. */
   void addStandby(Incarnation owner, Incarnation worker, double taskLoad) {
     addCost(owner, worker, FIXED_COST + taskLoad);
+  }
+
+  /** Moves no standby to {@code worker}, since a seed would delay its other new work. */
+  void markBusy(Incarnation worker) {
+    busyWorkers.add(worker);
   }
 
   /** Chooses and counts a standby. Returns null if there is no worker but {@code excluded}. */
@@ -61,7 +69,7 @@ final class StandbySpread {
   Incarnation improveStandby(NodeDescriptor owner, Incarnation current, double taskLoad) {
     NodeDescriptor best = findBestWorker(owner, current);
     NodeDescriptor holder = descriptors.get(current);
-    if (best == null || holder == null) {
+    if (best == null || holder == null || busyWorkers.contains(best.incarnation())) {
       return current;
     }
     double cost = FIXED_COST + taskLoad;

@@ -26,6 +26,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -168,6 +169,34 @@ class TaskStandbyTest {
 
     assertThat(openings).isNotEmpty().allMatch(opening -> opening.contains("isResumed=true"));
     verifyOutputs();
+  }
+
+  @Test
+  void movesStandbysToANewWorkerOnlyAfterItsTasksHaveSettled() {
+    startCluster(new ClusterConfig(1, false, 3, 12, true, 1 << 20, 2, 1, 1), /* workerCount= */ 2);
+    waitForStandbys();
+    List<SimulatedNode> owners = listOwners();
+    SimulatedNode newWorker =
+        cluster.listNodes(node -> node.isWorker() && !owners.contains(node)).getFirst();
+    var openingCount = new AtomicInteger();
+    simulation.observeMessages(
+        sent -> {
+          if (isStandbyMessage(sent, "Open")
+              && sent.targetHost().equals(newWorker.getMachine().getHost())) {
+            openingCount.incrementAndGet();
+          }
+        });
+
+    cluster.scale(3);
+    cluster.waitUntil("a task has moved", () -> listOwners().contains(newWorker));
+    simulation.runFor(Duration.ofSeconds(9));
+    long taskCount =
+        cluster.readMetadata().getOwnerships().listRoutes().stream()
+            .filter(route -> route.owner().node().equals(newWorker.getId()))
+            .count();
+
+    assertThat(openingCount).hasValue((int) taskCount);
+    cluster.waitUntil("it has standbys too", () -> openingCount.get() > taskCount);
   }
 
   @Test
