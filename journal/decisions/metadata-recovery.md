@@ -41,4 +41,7 @@ and a recovery would not have looked for its log. The leader now trusts only the
 In seed 881259 of `3e0dcf8f`, the recovery waited without end: it had adopted a log that was sealed 10 s before the loss, and its segment was "corrupt in every copy".
 I take it for a deleted log's last file, but did not confirm that the simulation had damaged it. A seal that takes over 15 s now needs `--accept-loss`, like a read.
 
-That is a false alarm for a deleted log. A segment names its writer by a random token, so nothing shows whether that writer preceded the snapshot. A generation in the file's header would.
+That is a false alarm for a deleted log. A segment names its writer by a random token, so nothing shows whether that writer preceded the snapshot. 
+
+About one simulation seed in a few hundred failed that way. A generation in the file's header would tell, but changes the append protocol and the segment format. The snapshot now names the
+writers of the last 1,024 deleted logs instead, and a recovery ignores their files. An older leftover, or one deleted after the snapshot, is still adopted.

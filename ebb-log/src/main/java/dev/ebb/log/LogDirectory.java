@@ -10,23 +10,28 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.SequencedSet;
 import java.util.function.Predicate;
 
 /** The metadata of all logs: a deterministic part of the coordinators' state machine. */
 public final class LogDirectory {
   private static final Outcome ACCEPTED = new Outcome.Accepted();
+  private static final int MAX_DELETED_WRITER_COUNT = 1024;
 
   private final Map<Incarnation, LogMetadata> logs = new LinkedHashMap<>();
+  private final SequencedSet<Incarnation> deletedWriters = new LinkedHashSet<>();
 
   public LogDirectory() {}
 
-  /** Restores the directory whose {@link #getLogs} returned {@code snapshot}. */
-  public LogDirectory(List<LogMetadata> snapshot) {
+  /** Restores the results of {@link #getLogs} and {@link #getDeletedWriters}. */
+  public LogDirectory(List<LogMetadata> snapshot, List<Incarnation> deleted) {
     snapshot.forEach(log -> logs.put(log.writer(), log));
+    deletedWriters.addAll(deleted);
   }
 
   /** Adds an empty log for {@code writer}, unless it has one. */
@@ -49,7 +54,16 @@ public final class LogDirectory {
 
   /** Deletes a log, sealed or not. Its writer must be fenced, and no record may refer to it. */
   public void deleteLog(Incarnation writer) {
-    logs.remove(writer);
+    if (logs.remove(writer) != null
+        && deletedWriters.add(writer)
+        && deletedWriters.size() > MAX_DELETED_WRITER_COUNT) {
+      deletedWriters.removeFirst();
+    }
+  }
+
+  /** Returns the writers of the latest deleted logs, whose files may remain on an absent node. */
+  public List<Incarnation> getDeletedWriters() {
+    return List.copyOf(deletedWriters);
   }
 
   /** Applies {@code command}. A repeated or delayed copy of a command has no second effect. */
@@ -86,7 +100,7 @@ public final class LogDirectory {
       return;
     }
     if (log.isSealed() && minNeededIndex == LogRange.OPEN) {
-      logs.remove(writer);
+      deleteLog(writer);
       return;
     }
     long startIndex = log.startIndex();

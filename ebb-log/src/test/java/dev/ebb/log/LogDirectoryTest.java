@@ -66,7 +66,8 @@ class LogDirectoryTest {
     assertThat(apply(seal)).isTrue();
     assertThat(apply(new LogCommand.SealLog(WRITER, 9, List.of()))).isTrue();
     assertThat(getLog()).isEqualTo(new LogMetadata(WRITER, 0, 0, 5, 2, List.of(used)));
-    assertThat(new LogDirectory(directory.getLogs()).getLogs()).containsExactly(getLog());
+    assertThat(new LogDirectory(directory.getLogs(), List.of()).getLogs())
+        .containsExactly(getLog());
   }
 
   @Test

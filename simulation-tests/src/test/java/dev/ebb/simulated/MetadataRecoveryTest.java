@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ebb.api.Message;
 import dev.ebb.api.Stream;
+import dev.ebb.cluster.Incarnation;
 import dev.ebb.coordinator.ClusterStatus;
 import dev.ebb.coordinator.history.RecoveryReport;
 import dev.ebb.coordinator.state.RecoveryProgress;
@@ -108,6 +109,22 @@ class MetadataRecoveryTest {
         .allMatch(loss -> loss.contains("cannot be sealed"));
     assertThat(cluster.recoverMetadata(/* acceptsLoss= */ true).state())
         .isEqualTo(RecoveryReport.State.FINISHED);
+  }
+
+  @Test
+  void ignoresTheFilesOfALogThatWasDeletedBeforeTheSnapshot() {
+    startCluster(/* areCoordinatorsWorkers= */ false, 4);
+    Incarnation writer = cluster.readMetadata().listLogs().getFirst().writer();
+    cluster.getNode(writer.node()).stop(Machine::crash);
+    cluster.waitUntil("its log is deleted", () -> cluster.readMetadata().getLog(writer) == null);
+    simulation.runFor(Duration.ofSeconds(5));
+    loseCoordinators();
+    cluster.getNode(writer.node()).start();
+
+    assertThat(cluster.recoverMetadata(/* acceptsLoss= */ false).losses()).isEmpty();
+    assertThat(cluster.readMetadata().getRecovery().getProgress().writers())
+        .isNotEmpty()
+        .doesNotContain(writer);
   }
 
   private void startCluster(boolean areCoordinatorsWorkers, int workerCount) {

@@ -40,9 +40,11 @@ final class LogAssessment {
     this.inventory = inventory;
     progress.logEnds().forEach(end -> reportedEnds.put(end.writer(), end.endIndex()));
     progress.writers().forEach(writer -> logs.add(Objects.requireNonNull(state.getLog(writer))));
+    // Any other unknown log may have begun after the snapshot.
+    Set<Incarnation> deletedWriters = Set.copyOf(state.listDeletedLogWriters());
     Stream.concat(inventory.listWriters().stream(), reportedEnds.keySet().stream())
         .distinct()
-        .filter(writer -> state.getLog(writer) == null)
+        .filter(writer -> state.getLog(writer) == null && !deletedWriters.contains(writer))
         .forEach(writer -> logs.add(new LogMetadata(writer, 0, 0, LogRange.OPEN, 0, List.of())));
     progress.nodes().stream().filter(node -> !inventory.hasResponse(node)).forEach(lostNodes::add);
     logs.forEach(log -> lostNodes.addAll(inventory.listLostReplicas(log)));

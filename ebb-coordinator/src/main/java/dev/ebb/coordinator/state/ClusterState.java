@@ -93,7 +93,8 @@ public final class ClusterState {
       @Since(Revision.V3) Renumbering renumbering,
       @Since(Revision.V4) @Nullable RecoveryProgress recovery,
       @Since(Revision.V4) List<RecoveryStep.AddSnapshotPart> snapshotParts,
-      @Since(Revision.V4) int featureLevel) {}
+      @Since(Revision.V4) int featureLevel,
+      @Since(Revision.V4) List<Incarnation> deletedLogWriters) {}
 
   /** Creates the state of a new cluster. */
   public ClusterState() {
@@ -115,7 +116,8 @@ public final class ClusterState {
             Renumbering.NONE,
             null,
             List.of(),
-            0));
+            0,
+            List.of()));
   }
 
   private ClusterState(Snapshot snapshot) {
@@ -123,7 +125,7 @@ public final class ClusterState {
     terms = new TermHistory(snapshot.terms());
     clusterId = snapshot.clusterId();
     membership = new Membership(snapshot.membership());
-    logs = new LogDirectory(snapshot.logs());
+    logs = new LogDirectory(snapshot.logs(), snapshot.deletedLogWriters());
     ownerships = new OwnershipTable(snapshot.ownerships(), membership, logs);
     catalog = new Catalog(snapshot.catalog(), snapshot.renumbering());
     deployments = new DeploymentState(snapshot.deployments(), membership, ownerships);
@@ -176,7 +178,8 @@ public final class ClusterState {
             catalog.getRenumbering(),
             recovery.getProgress(),
             recovery.getSnapshotParts(),
-            featureLevel));
+            featureLevel,
+            logs.getDeletedWriters()));
   }
 
   public Outcome apply(Command command) {
@@ -291,6 +294,10 @@ public final class ClusterState {
 
   public @Nullable LogMetadata getLog(Incarnation writer) {
     return logs.getLog(writer).orElse(null);
+  }
+
+  public List<Incarnation> listDeletedLogWriters() {
+    return logs.getDeletedWriters();
   }
 
   public List<LogMetadata> listLogs() {
