@@ -128,7 +128,7 @@ final class HeldStandbys implements Receiver<StandbyMessage>, Standby.Holder {
 
   @Override
   public void whenWarm(Runnable action) {
-    warmUp.whenEnded(action);
+    warmUp.whenWarm(action);
   }
 
   @Override

@@ -157,7 +157,7 @@ final class Standby implements StandbyState.Listener {
       case StandbyMessage.Committed _ -> state.commitCheckpoint();
       case StandbyMessage.Offer _ -> {
         setOffered(true);
-        holder.whenWarm(this::answerOffer);
+        answerOffer();
       }
       case StandbyMessage.Withdraw _ -> setOffered(false);
       case StandbyMessage.Handover received -> claimTask(received);
@@ -275,10 +275,16 @@ final class Standby implements StandbyState.Listener {
       return;
     }
     if (isReady()) {
-      deferSlowCalls();
-      connection.send(new StandbyMessage.Ready(stream));
+      holder.whenWarm(this::sendReady);
     } else {
       worker.loop().schedule(READY_POLL_INTERVAL, this::answerOffer);
+    }
+  }
+
+  private void sendReady() {
+    if (!isClosed && isOffered) {
+      deferSlowCalls();
+      connection.send(new StandbyMessage.Ready(stream));
     }
   }
 

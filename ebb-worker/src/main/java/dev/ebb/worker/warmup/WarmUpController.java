@@ -28,6 +28,9 @@ public final class WarmUpController implements ControlPlane.Listener, AutoClosea
 
   private static final Duration TIMEOUT = Duration.ofSeconds(15);
 
+  /** By this time after the warm-up, the worker has compiled the code that was left. */
+  private static final Duration RAMP_DURATION = Duration.ofSeconds(15);
+
   /** The sampled task can delete its checkpoint while an attempt reads it. */
   private static final int MAX_ATTEMPT_COUNT = 3;
 
@@ -39,6 +42,7 @@ public final class WarmUpController implements ControlPlane.Listener, AutoClosea
 
   private final WorkerServices worker;
   private final ControlPlane control;
+  private final TaskTable table;
   private final @Nullable WarmUpRunner runner;
   private final Cancellable server;
   private final List<Runnable> waiters = new ArrayList<>();
@@ -47,12 +51,14 @@ public final class WarmUpController implements ControlPlane.Listener, AutoClosea
   private volatile boolean isActive;
   private boolean isInterruptible;
   private @Nullable SampleCollector collector;
+  private @Nullable HandoverRamp ramp;
   private Cancellable run = () -> {};
 
   /** {@code runner} is null if the JVM is not new. */
   public WarmUpController(WorkerServices worker, TaskTable table, @Nullable WarmUpRunner runner) {
     this.worker = worker;
     this.runner = runner;
+    this.table = table;
     control = worker.control();
     state = runner == null ? State.ENDED : State.COLD;
     server =
@@ -66,7 +72,8 @@ public final class WarmUpController implements ControlPlane.Listener, AutoClosea
     return state == State.RUNNING;
   }
 
-  public void whenEnded(Runnable action) {
+  /** Runs {@code action} when the worker can take a further task. */
+  public void whenWarm(Runnable action) {
     waiters.add(action);
     if (!isRunning() || isInterruptible) {
       endWarmUp();
@@ -74,6 +81,9 @@ public final class WarmUpController implements ControlPlane.Listener, AutoClosea
   }
 
   private void endWarmUp() {
+    if (isRunning()) {
+      worker.loop().schedule(RAMP_DURATION, () -> ramp = null);
+    }
     state = State.ENDED;
     if (collector != null) {
       collector.cancel();
@@ -81,7 +91,12 @@ public final class WarmUpController implements ControlPlane.Listener, AutoClosea
     run.cancel();
     run = () -> {};
     while (!waiters.isEmpty()) {
-      waiters.removeFirst().run();
+      Runnable waiter = waiters.removeFirst();
+      if (ramp == null) {
+        waiter.run();
+      } else {
+        ramp.addHandover(waiter);
+      }
     }
   }
 
@@ -176,6 +191,9 @@ public final class WarmUpController implements ControlPlane.Listener, AutoClosea
             .filter(Objects::nonNull)
             .toList();
     if (runner != null && isRunning() && !topologies.isEmpty()) {
+      ramp =
+          new HandoverRamp(
+              worker.loop(), () -> table.getQueueDelay().compareTo(control.getFlushInterval()) > 0);
       run =
           runner.start(
               versions.getDeployment(),
