@@ -438,11 +438,19 @@ final class Leader implements Sessions.WorkerListener, AutoCloseable {
         }
       }
     }
+    var standbyNodes = new TreeMap<TaskId, NodeId>();
+    for (Route route : state.getOwnerships().listLiveRoutes()) {
+      Incarnation holder = standbys.findReadyStandby(route);
+      if (holder != null) {
+        standbyNodes.put(route.task(), holder.node());
+      }
+    }
     return new ClusterSnapshot(
         workers,
         scaler.countStartingWorkers(),
         placement,
         migrationTargets,
+        standbyNodes,
         relief.takeMoves(),
         state.getRateHistory(),
         state.getUnitCosts());

@@ -34,10 +34,13 @@ import org.slf4j.LoggerFactory;
  * deadline, which its source enforces. A task whose attempt has failed waits before the next one.
  */
 final class MigrationScheduler {
-  /** Most of a migration is its target's work, so a source can serve several targets at once. */
-  static final int MAX_OUTBOUND_COUNT = 6;
+  private static final int MIN_INBOUND_LIMIT = 3;
 
-  private static final int MAX_INBOUND_COUNT = 3;
+  /** Most of a migration is its target's work, so a source can serve several targets at once. */
+  private static final int OUTBOUND_FACTOR = 2;
+
+  /** A worker can get its share of the tasks in this many rounds, however many they are. */
+  private static final int MAX_ROUND_COUNT = 8;
 
   /** The fixed cost of a migration, in bytes of its copy. */
   private static final double MIGRATION_OVERHEAD_BYTES = 512 << 10;
@@ -60,6 +63,9 @@ final class MigrationScheduler {
   private final SortedMap<TaskId, Migration> migrations = new TreeMap<>();
 
   private final SortedMap<TaskId, Failure> failures = new TreeMap<>();
+
+  /** The most migrations to one worker at a time. */
+  private int inboundLimit = MIN_INBOUND_LIMIT;
 
   private record Move(Route source, Incarnation target, boolean isUrgent) {}
 
@@ -96,7 +102,10 @@ final class MigrationScheduler {
    */
   void adoptPlacement(Map<TaskId, NodeId> placement) {
     plannedMoves.clear();
-    for (Route route : ownerships.listLiveRoutes()) {
+    List<Route> routes = ownerships.listLiveRoutes();
+    int tasksPerWorker = routes.size() / Math.max(1, membership.listRunningWorkers().size());
+    inboundLimit = Math.max(MIN_INBOUND_LIMIT, tasksPerWorker / MAX_ROUND_COUNT);
+    for (Route route : routes) {
       NodeId node = placement.get(route.task());
       Incarnation target = node == null ? null : membership.getActiveWorker(node);
       if (target != null && !target.equals(route.owner())) {
@@ -149,15 +158,18 @@ final class MigrationScheduler {
     var inboundCounts = new HashMap<Incarnation, Integer>();
     Consumer<Move> moveCounter =
         move -> {
-          outboundCounts.merge(move.source().owner(), 1, Integer::sum);
+          // A move that waits for its target's warm-up must not keep its source from making others.
+          outboundCounts.merge(
+              move.source().owner(), isWarmingUp(move.target()) ? 0 : 1, Integer::sum);
           inboundCounts.merge(move.target(), 1, Integer::sum);
         };
     migrations.values().forEach(migration -> moveCounter.accept(migration.move()));
     for (Move move : plannedMoves) {
       Route source = move.source();
-      if (isFreeToMove(source)
-          && outboundCounts.getOrDefault(source.owner(), 0) < MAX_OUTBOUND_COUNT
-          && inboundCounts.getOrDefault(move.target(), 0) < MAX_INBOUND_COUNT
+      if (outboundCounts.getOrDefault(source.owner(), 0) < OUTBOUND_FACTOR * inboundLimit
+          && inboundCounts.getOrDefault(move.target(), 0)
+              < (isWarmingUp(move.target()) ? MAX_ROUND_COUNT : 1) * inboundLimit
+          && isFreeToMove(source)
           && isListening(move.target())) {
         moveCounter.accept(move);
         startMigration(move);
@@ -170,7 +182,7 @@ final class MigrationScheduler {
     return migrations.values().stream()
             .filter(migration -> migration.move().source().owner().equals(source))
             .count()
-        < MAX_OUTBOUND_COUNT;
+        < (long) OUTBOUND_FACTOR * inboundLimit;
   }
 
   boolean isFreeToMove(Route route) {
@@ -221,6 +233,12 @@ final class MigrationScheduler {
   /** A worker starts to listen after its join, and before its first report. */
   private boolean isListening(Incarnation worker) {
     return reports.getWorkerReport(worker) != null;
+  }
+
+  /** Such a worker reports empty intervals. It receives state, but runs no task yet. */
+  private boolean isWarmingUp(Incarnation worker) {
+    WorkerReport report = reports.getWorkerReport(worker);
+    return report != null && report.intervalNanos() == 0;
   }
 
   private boolean isObsolete(Move move) {

@@ -47,7 +47,7 @@ class ScalingTest {
     source.abortsRemaining = 4;
     cluster.scale(4);
     cluster.waitForWorkers(4);
-    assertThat(source.maxOutgoingCount).isEqualTo(MigrationScheduler.MAX_OUTBOUND_COUNT);
+    assertThat(source.maxOutgoingCount).isEqualTo(6);
 
     cluster.scale(2);
     ClusterStatus status = cluster.waitForWorkers(2);

@@ -14,14 +14,20 @@ public final class Tuning {
   /** A VM's speed varies by 15% for seconds, which is not worth a move. */
   public static final double HALF_LIFE_SECONDS = 60;
 
+  /** A task's rate and its cost per record follow their keys, which can change at any time. */
+  public static final double TASK_HALF_LIFE_SECONDS = 5;
+
   /** The error of a worker's predicted load. Smaller differences are not acted on. */
   public static final double LOAD_TOLERANCE = 0.05;
 
-  /** The mean relative change of a load from one second to the next, on shared one-core VMs. */
-  public static final double VM_LOAD_VARIATION = 0.09;
+  /**
+   * The headroom for noise, in multiples of the mean relative change of a load from one second to
+   * the next. That is 0.1 on shared one-core VMs, whose slowest seconds take 1.5 times as long.
+   */
+  public static final double NOISE_HEADROOM = 5;
 
-  /** The same on dedicated cores, where only the batches and the records differ. */
-  public static final double QUIET_LOAD_VARIATION = 0.06;
+  /** A worker whose load stays above this is as late as a saturated one. */
+  public static final double MAX_LOAD = 0.92;
 
   /** Below this, a worker's fixed cost leaves so little room that further workers hardly help. */
   public static final double MIN_TARGET_LOAD = 0.65;
@@ -32,10 +38,7 @@ public final class Tuning {
   /**
    * At the target load, waits for the CPU could be this many times as long and still be in time.
    */
-  public static final double WAIT_MARGIN = 2;
-
-  /** The same without noise. */
-  public static final double QUIET_WAIT_MARGIN = 1.4;
+  public static final double WAIT_MARGIN = 1.4;
 
   /** A window that lowers the target load weighs as much as this many that raise it. */
   public static final double LATE_WINDOW_WEIGHT = 5;
@@ -44,6 +47,9 @@ public final class Tuning {
 
   /** Short blocks detect a steep ramp early, and long ones detect a shallow ramp despite noise. */
   public static final List<Integer> TREND_BLOCK_SIZES = List.of(3, 5, 9, 15);
+
+  /** A step shows in up to three samples, so this many rises in a row are a ramp. */
+  public static final int STEEP_RISE_COUNT = 4;
 
   /** The standard errors by which the rate must rise, twice in a row, to be a ramp. */
   public static final double TREND_SIGNIFICANCE = 4;
@@ -54,11 +60,14 @@ public final class Tuning {
   /** The factor by which a ramp that has just begun may steepen before new workers could help. */
   public static final double RAMP_MARGIN = 4;
 
+  /** After a ramp, a scale-in keeps a reserve for another one, which halves in this time. */
+  public static final double RAMP_HALF_LIFE_SECONDS = 90;
+
   /** The largest factor between a measured rate and one that is extrapolated from it. */
   public static final double MAX_GROWTH = 2.5;
 
-  /** The time from a worker's start until it has its tasks and has compiled their code. */
-  public static final double WARM_UP_SECONDS = 30;
+  /** The time from a worker's start until it carries a full share. */
+  public static final double WARM_UP_SECONDS = 20;
 
   /** The part of a period that must have repeated. */
   public static final double PATTERN_MIN_FRACTION = 0.1;
@@ -79,6 +88,9 @@ public final class Tuning {
    */
   public static final double OUTPUT_HEADROOM = 0.1;
 
+  /** A late window is as bad in a small cluster, so its risk is priced as in one of this size. */
+  public static final int MIN_PRICED_WORKERS = 8;
+
   /** The price, in workers, of a chain on a worker that a packing would not give it. */
   public static final double SURPLUS_HOST_PRICE = 0.2;
 
@@ -86,17 +98,21 @@ public final class Tuning {
   public static final double SWAP_FACTOR = 1.5;
 
   /** A change is made once not making it has cost this fraction of its price. */
-  public static final double REGRET_FRACTION = 0.25;
-
-  /** Fewer workers must suffice for this multiple of the rate, so that noise does not undo it. */
-  public static final double SCALE_IN_MARGIN = 1.15;
-
-  /** The same at a steady rate without noise. */
-  public static final double QUIET_SCALE_IN_MARGIN = 1.03;
+  public static final double REGRET_FRACTION = 0.5;
 
   /**
-   * The time without overload after which an undone scale-in may be repeated at the same demand.
+   * Fewer workers must suffice for more demand, so that noise does not undo a scale-in. That margin
+   * is this part of the headroom that the target load leaves.
    */
+  public static final double SCALE_IN_MARGIN = 0.25;
+
+  /** The further margin of a scale-in, times the fraction of the workers that it releases. */
+  public static final double STEP_MARGIN = 0.3;
+
+  /** Fewer workers must have sufficed for this long. */
+  public static final double SCALE_IN_SECONDS = 5;
+
+  /** The time after which an undone scale-in may be repeated at the same demand. */
   public static final double SCALE_IN_RETRY_SECONDS = 300;
 
   /** A move must repay its price within this time, since differences between machines pass. */
@@ -108,22 +124,22 @@ public final class Tuning {
   /** The workers that a search tries as sources or as targets, so that planning time is linear. */
   public static final int SEARCH_SAMPLE_SIZE = 24;
 
-  /** The part of a disk that state may fill. The rest is for merges and growth. */
-  public static final double TARGET_DISK_USE = 0.8;
+  /**
+   * The part of a disk or of the indexes' memory that state may fill. The rest is for merges and
+   * growth.
+   */
+  public static final double TARGET_STORAGE_USE = 0.8;
 
   // Step 4: schedule moves.
 
   /** A task's extra load after a move, relative to its usual load. */
   public static final double MOVE_OVERHEAD = 0.5;
 
-  /** The extra load of any move. One takes its target 20 to 75 ms of CPU time. */
-  public static final double MOVE_LOAD = 0.015;
-
   /** The mean duration of that extra load. */
   public static final double MOVE_SECONDS = 5;
 
-  /** The cores that a new worker's compiler takes during its first tasks. */
-  public static final double COLD_COMPILER_LOAD = 0.4;
+  /** The factor by which a worker's first tasks may be slower than compiled code. */
+  public static final double COLD_SLOWDOWN = 2.5;
 
   private Tuning() {}
 }

@@ -4,9 +4,16 @@ import static dev.ebb.planner.synthetic.QueueingCluster.SHARD_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import dev.ebb.cluster.NodeId;
+import dev.ebb.cluster.TaskId;
 import dev.ebb.planner.synthetic.QueueingCluster;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -154,6 +161,83 @@ class MeasuredWorkTest {
     List<Integer> counts = listCounts(cluster.runSeconds(500));
 
     assertThat(counts).containsOnly(counts.getFirst()).allMatch(count -> count >= 2 && count <= 6);
+  }
+
+  /** Windows fire together once a period, with 72 core-seconds of work. */
+  @ParameterizedTest
+  @ValueSource(ints = {60, 300})
+  void hasTheWorkersReadyForTimersThatFireTogether(int periodSeconds) {
+    var smallCluster = new QueueingCluster(1, 3);
+    smallCluster.setLoad(0, 600, 20e-6);
+    smallCluster.runSeconds(30);
+    var remainingSeconds = new ArrayList<Double>();
+    var idleCounts = new ArrayList<Integer>();
+
+    for (int firing = 0; firing < 6; firing++) {
+      smallCluster.listShards(0).forEach(shard -> shard.overdueTimerSeconds = 72.0 / SHARD_COUNT);
+      smallCluster.runSeconds(30);
+      remainingSeconds.add(smallCluster.sumRunnableSeconds());
+      idleCounts.add(Collections.min(listCounts(smallCluster.runSeconds(periodSeconds - 30))));
+    }
+
+    // One firing shows that timers fire together, and two show their period.
+    int unexpectedCount = periodSeconds == 60 ? 1 : 2;
+    assertThat(remainingSeconds.subList(unexpectedCount, 6)).containsOnly(0.0);
+    assertThat(idleCounts.getLast()).isEqualTo(periodSeconds == 60 ? 3 : 1);
+  }
+
+  /** All shards have the same rate, and the work is 1.3 cores. */
+  @Test
+  void separatesShardsWhoseRecordsAreCostly() {
+    cluster.setLoad(0, 600, 0.6e-3);
+    for (int costMs = 1; costMs <= 10; costMs++) {
+      double recordSeconds = costMs / 1e3;
+      cluster.listShards(0).subList(0, 2).forEach(shard -> shard.recordSeconds = recordSeconds);
+      cluster.runSeconds(20);
+    }
+    cluster.runSeconds(90);
+
+    List<Plan> plans = cluster.runSeconds(300);
+
+    assertThat(plans).map(Plan::placement).containsOnly(plans.getFirst().placement());
+    assertThat(listCounts(plans)).containsOnly(plans.getFirst().workerCount());
+    assertThat(plans.getLast().workerCount()).isBetween(2, 3);
+    assertThat(plans.getLast().explanation().workers())
+        .allSatisfy(
+            worker -> {
+              assertThat(worker.speed()).isCloseTo(1, withinPercentage(10));
+              assertThat(worker.observedLoad()).isLessThan(0.8);
+            });
+  }
+
+  /** Three shards have 60% of the 1.9 cores of work, and other ones do every minute. */
+  @Test
+  void followsHotKeysThatShift() {
+    cluster.setLoad(0, 3_800, 500e-6);
+    cluster.runSeconds(90);
+
+    for (int first : List.of(0, 6, 3, 9, 1)) {
+      cluster.setLoad(0, 2_000, 500e-6);
+      cluster.listShards(0).subList(first, first + 3).forEach(shard -> shard.rate = 760);
+      cluster.runSeconds(35);
+
+      assertThat(cluster.runSeconds(25))
+          .allSatisfy(
+              plan -> {
+                assertThat(plan.workerCount()).isLessThanOrEqualTo(5);
+                assertThat(sumRatesByWorker(plan).values()).allMatch(rate -> rate * 500e-6 < 0.85);
+              });
+    }
+  }
+
+  private Map<NodeId, Double> sumRatesByWorker(Plan plan) {
+    return IntStream.range(0, SHARD_COUNT)
+        .boxed()
+        .collect(
+            Collectors.toMap(
+                shard -> plan.placement().get(new TaskId(0, shard)),
+                shard -> cluster.listShards(0).get(shard).rate,
+                Double::sum));
   }
 
   private static List<Integer> listCounts(List<Plan> plans) {

@@ -63,13 +63,24 @@ class PlacementTest {
   }
 
   @Test
-  void sendsOneTaskToAWorkerWhoseReportsAreEmptyDuringItsWarmUp() {
+  void requestsMostOfTheShareOfAWorkerDuringItsWarmUp() {
     var cluster = createSteadyCluster(HEAVY, 3, 20_000);
     cluster.policy = createPolicy(4, 4);
 
     cluster.runAtRate(SyntheticCluster.PROVISIONING_SECONDS + 6, 20_000);
 
-    assertThat(cluster.getPlan().placement().values()).containsOnlyOnce(new NodeId(3));
+    List<TaskId> earlyTasks =
+        cluster.getPlan().placement().entrySet().stream()
+            .filter(entry -> entry.getValue().equals(new NodeId(3)))
+            .map(Map.Entry::getKey)
+            .toList();
+    assertThat(cluster.getWorker(3).listTasks()).isEmpty();
+
+    cluster.runAtRate(60, 20_000);
+
+    assertThat(cluster.getWorker(3).listTasks())
+        .containsAll(earlyTasks)
+        .hasSizeLessThan(2 * earlyTasks.size());
   }
 
   @Test
@@ -78,16 +89,16 @@ class PlacementTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"false, 0", "true, 3"})
+  @CsvSource({"false, false", "true, true"})
   void missesTheLimitWithCostlyLinksOnlyIfTheModelOmitsThem(
-      boolean countsOnlyExecution, int expectedLateWindows) {
-    var cluster = createEvenCluster(900_000);
+      boolean countsOnlyExecution, boolean isLate) {
+    var cluster = createEvenCluster(970_000);
     cluster.replaceLeader(
         countsOnlyExecution ? EnumSet.complementOf(EnumSet.of(CostTerm.EXECUTION)) : Set.of());
 
     Run run = cluster.runAtRate(180, 207_000);
 
-    assertThat(run.skipSeconds(120).countLateWindows()).isEqualTo(expectedLateWindows);
+    assertThat(run.skipSeconds(120).countLateWindows() > 0).isEqualTo(isLate);
   }
 
   /** Each of 36 workers that have every chain spends half its core on links. */

@@ -5,6 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.TaskId;
+import dev.ebb.cluster.control.CpuTime;
+import dev.ebb.cluster.control.StateFootprint;
+import dev.ebb.cluster.control.TaskProgress;
+import dev.ebb.cluster.control.TaskReport;
+import dev.ebb.cluster.control.WorkerReport;
+import dev.ebb.cluster.trace.TraceReport;
 import dev.ebb.planner.control.CostBasedPlanner;
 import dev.ebb.planner.synthetic.Platform;
 import dev.ebb.planner.synthetic.SyntheticCluster;
@@ -86,6 +92,69 @@ class PlannerTest {
     cluster.workers.values().forEach(worker -> worker.coreCount = 4);
     cluster.runAtRate(120, 1200);
     assertThat(cluster.estimateCapacity(3500).sustainableRate()).isLessThanOrEqualTo(2000);
+  }
+
+  /** Each of the ten tasks has 0.9 of a disk in files, and {@code liveBytes} without garbage. */
+  @ParameterizedTest
+  @CsvSource({
+    "1000000, 0, 1, records/s",
+    "200000000, 0, 3, the disk of",
+    "1000000, 30000000, 2, the index memory of"
+  })
+  void addsWorkersForLiveStateAndItsIndexes(
+      long liveBytes, long indexBytes, int expectedCount, String expectedReason) {
+    var footprint = new StateFootprint(liveBytes, indexBytes);
+    var snapshot = new ClusterSnapshot(List.of(createSlot(1, false, false)), 0, Map.of());
+    Plan plan = planner.plan(0, snapshot, policy);
+    snapshot = new ClusterSnapshot(snapshot.workers(), 0, plan.placement());
+    List<TaskReport> tasks =
+        plan.placement().keySet().stream()
+            .map(
+                task ->
+                    new TaskReport(
+                        task,
+                        TaskReport.Phase.RUNNING,
+                        "",
+                        0,
+                        0,
+                        0,
+                        0,
+                        0,
+                        List.of(),
+                        0,
+                        1_000_000_000,
+                        0,
+                        false,
+                        0,
+                        TaskProgress.EMPTY,
+                        footprint))
+            .toList();
+    var report =
+        new WorkerReport(
+            1_000_000_000,
+            1,
+            0,
+            0,
+            CpuTime.ofLoop(0),
+            0,
+            0,
+            0,
+            0,
+            0,
+            0,
+            0,
+            List.of(),
+            List.of(),
+            tasks,
+            TraceReport.EMPTY);
+
+    for (long nowNanos = 1_000_000_000; nowNanos < 30e9; nowNanos += 1_000_000_000) {
+      planner.observe(new NodeId(1), nowNanos, report);
+      plan = planner.plan(nowNanos, snapshot, policy);
+    }
+
+    assertThat(plan.workerCount()).isEqualTo(expectedCount);
+    assertThat(plan.reason()).contains(expectedReason);
   }
 
   private static WorkerSlot createSlot(int id, boolean isReleasable, boolean isDraining) {

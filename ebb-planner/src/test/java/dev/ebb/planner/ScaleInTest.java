@@ -31,15 +31,15 @@ class ScaleInTest {
   /** The best count is five, so 15% more is no further worker. */
   @Test
   @ExpectedToFail(
-      value = "the last surplus worker saves little, and stays for minutes",
+      value = "five workers are just at the target load",
       withExceptions = AssertionError.class)
   void reachesTheBestCountOfASmallClusterInTime() {
     assertNearBestCount(45_000, SETTLING_SECONDS);
   }
 
   @Test
-  void reachesTheBestCountOfASmallClusterWithinFiveMinutes() {
-    assertNearBestCount(45_000, 300);
+  void reachesTheBestCountOfASmallClusterWithinTwoMinutes() {
+    assertNearBestCount(45_000, 120);
   }
 
   /** The model cannot predict that the hosts steal time from five or fewer workers. */

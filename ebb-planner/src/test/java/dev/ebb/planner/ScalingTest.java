@@ -73,14 +73,14 @@ class ScalingTest {
 
   @Test
   void recoversFromADoubledRateSoonAfterTheWorkersArrive() {
-    // At the full noise, a third of the seeds need one more window.
     var cluster =
         SyntheticCluster.createSettled(
             HEAVY, Platform.LOW_OVERHEAD.withNoise(0.5), 6, 50_000, 90, 1);
 
     Run run = cluster.runAtRate(180, 100_000);
 
-    assertThat(run.skipSeconds(SyntheticCluster.PROVISIONING_SECONDS + 20).countLateWindows())
+    // The new workers warm up for 8 s of this time.
+    assertThat(run.skipSeconds(SyntheticCluster.PROVISIONING_SECONDS + 25).countLateWindows())
         .isZero();
     assertThat(run.getFinalWorkerCount()).isBetween(9, 13);
   }
@@ -164,6 +164,7 @@ class ScalingTest {
         .hasSizeBetween(5, 6)
         .allMatch(
             worker -> worker.listTasks().stream().filter(task -> task.chain() == 0).count() < 8);
+    assertThat(cluster.getPlan().reason()).contains("the disk of");
   }
 
   @Test

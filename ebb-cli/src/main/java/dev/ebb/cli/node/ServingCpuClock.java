@@ -13,17 +13,21 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The CPU time that this process spends on its load, apart from JIT compilation, which ends, and
  * from low-priority threads, which yield. Only the worker's loop may read it.
  *
- * <p>On a machine with one CPU, everything else that runs there counts too. Most of the cost of a
- * message falls on the kernel and on the tunnel of an overlay network, outside the process.
+ * <p>If the process may run on only one CPU, everything else that runs there counts too. Most of
+ * the cost of a message falls on the kernel and on the tunnel of an overlay network, outside the
+ * process.
  */
 final class ServingCpuClock {
   private static final Path PROCESS_DIRECTORY = Path.of("/proc/self");
   private static final Path THREADS_DIRECTORY = PROCESS_DIRECTORY.resolve("task");
+  private static final Path STATUS_FILE = PROCESS_DIRECTORY.resolve("status");
   private static final Path MACHINE_STAT_FILE = Path.of("/proc/stat");
   private static final long NANOS_PER_TICK = 10_000_000;
 
@@ -39,8 +43,10 @@ final class ServingCpuClock {
 
   private final int normalNice =
       readSample(Path.of("/proc/thread-self")).map(ThreadSample::nice).orElse(0);
-  private final boolean isOnlyCpu =
-      normalNice <= 0 && readMachineStat().stream().noneMatch(line -> line.startsWith("cpu1 "));
+
+  /** The name in proc_stat(5) of the only CPU that the process may use, or null. */
+  private final @Nullable String onlyCpu = normalNice <= 0 ? findOnlyCpu() : null;
+
   private Map<Path, ThreadSample> previousSamples = Map.of();
 
   /** Two samples have shown these at normal priority, so their files are not read again. */
@@ -54,7 +60,7 @@ final class ServingCpuClock {
   CpuTime getCpuTime() {
     sampleThreads();
     return new CpuTime(
-        (isOnlyCpu ? readMachineTicks() - normalCompilerTicks : readServingTicks())
+        (onlyCpu == null ? readServingTicks() : readBusyTicks(onlyCpu) - normalCompilerTicks)
             * NANOS_PER_TICK,
         ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime(),
         getCompilerNanos(),
@@ -105,14 +111,28 @@ final class ServingCpuClock {
     return servingTicks;
   }
 
-  private static long readMachineTicks() {
-    String[] columns = readMachineStat().getFirst().split(" +", -1);
+  private static @Nullable String findOnlyCpu() {
+    String[] fields = readFields(STATUS_FILE, "Cpus_allowed_list:");
+    // A list of several CPUs names no line. A container may also show other names than the host's.
+    return fields.length == 2 && readFields(MACHINE_STAT_FILE, "cpu" + fields[1]).length > 0
+        ? "cpu" + fields[1]
+        : null;
+  }
+
+  private static long readBusyTicks(String cpu) {
+    String[] columns = readFields(MACHINE_STAT_FILE, cpu);
     return BUSY_COLUMNS.stream().mapToLong(column -> Long.parseLong(columns[column])).sum();
   }
 
-  private static List<String> readMachineStat() {
-    try {
-      return Files.readAllLines(MACHINE_STAT_FILE);
+  /** Returns the fields of the line of {@code file} whose first field is {@code name}. */
+  private static String[] readFields(Path file, String name) {
+    try (Stream<String> lines = Files.lines(file, StandardCharsets.ISO_8859_1)) {
+      return lines
+          .filter(line -> line.startsWith(name))
+          .map(line -> line.split("\\s+", -1))
+          .filter(fields -> fields[0].equals(name))
+          .findFirst()
+          .orElse(new String[0]);
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }

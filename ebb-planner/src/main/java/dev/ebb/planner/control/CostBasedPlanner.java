@@ -16,6 +16,7 @@ import dev.ebb.planner.estimate.Demand;
 import dev.ebb.planner.estimate.Estimate;
 import dev.ebb.planner.estimate.Estimator;
 import dev.ebb.planner.estimate.Observation;
+import dev.ebb.planner.forecast.BurstForecaster;
 import dev.ebb.planner.forecast.Forecast;
 import dev.ebb.planner.forecast.Forecaster;
 import dev.ebb.planner.model.Placement;
@@ -37,12 +38,14 @@ public final class CostBasedPlanner implements Planner {
   private final Set<CostTerm> omittedTerms;
   private final List<Observation> observations = new ArrayList<>();
   private final Forecaster forecaster = new Forecaster();
+  private final BurstForecaster burstForecaster = new BurstForecaster();
   private final Optimizer optimizer = new Optimizer();
-  private final MoveScheduler scheduler = new MoveScheduler();
+  private final FlushInterval interval = new FlushInterval();
   private final Explainer explainer = new Explainer();
   private @Nullable Estimator estimator;
   private @Nullable Placement intendedPlacement;
   private long lastRoundNanos;
+  private double busySeconds;
 
   public CostBasedPlanner(Deployment deployment) {
     this(deployment, Set.of());
@@ -57,7 +60,7 @@ public final class CostBasedPlanner implements Planner {
   @Override
   public void observe(NodeId worker, long nowNanos, WorkerReport report) {
     if (report.intervalNanos() > 0) {
-      observations.add(new Observation(worker, nowNanos, report));
+      observations.add(Observation.of(worker, nowNanos, report));
     }
   }
 
@@ -68,7 +71,7 @@ public final class CostBasedPlanner implements Planner {
       lastRoundNanos = nowNanos;
     }
     Duration flushInterval =
-        FlushInterval.computeInterval(
+        interval.computeInterval(
             deployment.layout(), policy.latencyLimit(), snapshot.workers().size());
     double leadSeconds = Numerics.toSeconds(policy.provisioningDelay()) + Tuning.WARM_UP_SECONDS;
     double elapsedSeconds = startRound(nowNanos);
@@ -81,20 +84,32 @@ public final class CostBasedPlanner implements Planner {
     Estimate estimate = estimator.createEstimate(nowNanos, snapshot, flushInterval);
     Demand demand = estimate.demand();
 
+    double nowSeconds = Numerics.toSeconds(nowNanos);
     if (elapsedSeconds > 0 && demand != null) {
-      forecaster.addSample(Numerics.toSeconds(nowNanos), demand, snapshot.rateHistory());
+      forecaster.addSample(nowSeconds, demand, snapshot.rateHistory());
+      interval.addExecutionLoad(
+          Numerics.divideOrZero(estimate.sumExecution(), estimate.placement().sumSpeeds()),
+          elapsedSeconds);
+      burstForecaster.addSample(nowSeconds, elapsedSeconds, estimate, demand.rate());
     }
     double maxRate = estimate.placement().computeMaxRate();
-    Forecast forecast = forecaster.createForecast(leadSeconds, estimate.noise()).limitRate(maxRate);
+    Forecast forecast = forecaster.createForecast(leadSeconds).limitRate(maxRate);
     double presentRate = Math.min(forecast.currentRate(), maxRate);
     estimate = estimator.includeMeasuredWork(estimate, presentRate);
     boolean hasHotTask = estimate.placement().copyAtRate(presentRate).hasHotTask();
     boolean mayScaleIn =
-        demand != null && (hasHotTask || !(demand.isThrottled() || demand.isSaturated()));
+        demand != null
+            && !forecaster.mayStartRising()
+            && (hasHotTask || !(demand.isThrottled() || demand.isSaturated()));
     boolean isInformed = demand != null && forecaster.hasEnoughSamples();
 
     Placement present = estimate.placement();
-    if (forecaster.isRising(Numerics.toSeconds(nowNanos))) {
+    busySeconds = estimate.computeMedianLoad() > Tuning.MAX_LOAD ? busySeconds + elapsedSeconds : 0;
+    boolean isOverloaded =
+        demand != null
+            && !hasHotTask
+            && (demand.isSaturated() || Math.round(busySeconds) >= Tuning.TRANSIENT_SECONDS);
+    if (forecast.trend() == Forecast.Trend.RISING) {
       // Workers on a ramp also copy state and compile, and are always just short of a scale-out.
       present = present.copyWithModel(present.getModel().withTargetLoad(Tuning.MIN_TARGET_LOAD));
     }
@@ -104,19 +119,20 @@ public final class CostBasedPlanner implements Planner {
             new Optimizer.Problem(
                 present,
                 forecast,
+                burstForecaster.createOutlook(nowSeconds, leadSeconds),
                 snapshot,
                 minCount,
                 Math.max(minCount, policy.maxWorkers()),
                 mayScaleIn,
-                forecaster.isTrendUncertain(Numerics.toSeconds(nowNanos)),
-                demand != null && demand.isSaturated() && !hasHotTask,
+                estimate.isCompiling(),
+                isOverloaded,
                 leadSeconds,
                 isInformed ? elapsedSeconds : 0));
     intendedPlacement = isInformed ? solution.placement() : null;
 
     return new Plan(
         solution.workerCount(),
-        scheduler.scheduleMoves(estimate, snapshot, solution.placement(), elapsedSeconds),
+        MoveScheduler.scheduleMoves(estimate, snapshot, solution.placement()),
         snapshot.listActiveWorkers().stream()
             .map(WorkerSlot::node)
             .filter(node -> solution.placement().findBin(node) == null)

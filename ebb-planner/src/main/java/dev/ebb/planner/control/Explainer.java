@@ -54,6 +54,16 @@ final class Explainer {
             describeExtraWork(solution.placement()),
             formatWorkers(requiredCount),
             toPercent(solution.placement().getModel().getTargetLoad()));
+    int storageCount = countStorageWorkers(solution.placement());
+    boolean isBoundByStorage = storageCount >= requiredCount && storageCount > 1;
+    if (isBoundByStorage) {
+      need =
+          "the state needs about %s to keep %s under %d%%"
+              .formatted(
+                  formatWorkers(storageCount),
+                  describeStorage(findFullest(solution.placement()), "each"),
+                  toPercent(Tuning.TARGET_STORAGE_USE));
+    }
     if (policy.minWorkers() == policy.maxWorkers()) {
       return need + "; the count is fixed";
     } else if (requiredCount > count && count >= policy.maxWorkers()) {
@@ -61,7 +71,7 @@ final class Explainer {
     } else if (requiredCount < count && count == policy.minWorkers()) {
       return need + "; held at the minimum";
     }
-    return count == scaledCount ? scalingReason : need;
+    return count == scaledCount && !isBoundByStorage ? scalingReason : need;
   }
 
   static Explanation createExplanation(
@@ -119,8 +129,22 @@ final class Explainer {
           case UNDO_SCALE_IN ->
               "a scale-in has overloaded the rest, and returning to "
                   + formatWorkers(scaling.after().countBins());
+          case AWAIT_BURST ->
+              "a burst of work is due again, and scaling out to "
+                  + formatWorkers(scaling.after().countBins());
           default -> "scaling out to " + formatWorkers(scaling.after().countBins());
         };
+    Bin fullest = findFullest(scaling.before());
+    if (fullest.getStorageUse()
+        > Math.max(Tuning.TARGET_STORAGE_USE, scaling.before().predictPeakLoad())) {
+      return "%s takes %s from %d%% to %d%%; the target is %d%%"
+          .formatted(
+              action,
+              describeStorage(fullest, "the fullest worker"),
+              toPercent(fullest.getStorageUse()),
+              toPercent(findFullest(scaling.after()).getStorageUse()),
+              toPercent(Tuning.TARGET_STORAGE_USE));
+    }
     return String.format(
         Locale.ROOT,
         "at %,.0f records/s (%s)%s, %s takes the highest load from %d%% to %d%%; the target is"
@@ -154,10 +178,12 @@ final class Explainer {
     }
     Bin busiest =
         Collections.max(placement.getBins(), Comparator.comparingDouble(placement::predictLoad));
-    Bin fullest = Collections.max(placement.getBins(), Comparator.comparingDouble(Bin::getDiskUse));
-    if (fullest.getDiskUse() > placement.predictLoad(busiest)) {
-      return "the disk of %s, which state fills to %d%%"
-          .formatted(fullest.getMachine().node(), toPercent(fullest.getDiskUse()));
+    Bin fullest = findFullest(placement);
+    if (fullest.getStorageUse() > placement.predictLoad(busiest)) {
+      return "%s, which state fills to %d%%"
+          .formatted(
+              describeStorage(fullest, String.valueOf(fullest.getMachine().node())),
+              toPercent(fullest.getStorageUse()));
     }
     CostTerm largestTerm =
         Collections.max(predictTerms(placement, busiest).entrySet(), Map.Entry.comparingByValue())
@@ -169,13 +195,23 @@ final class Explainer {
             largestTerm.name().toLowerCase(Locale.ROOT).replace('_', ' '));
   }
 
+  private static Bin findFullest(Placement placement) {
+    return Collections.max(placement.getBins(), Comparator.comparingDouble(Bin::getStorageUse));
+  }
+
+  /** Names the resource that state fills most on {@code bin}, as that of {@code owner}. */
+  private static String describeStorage(Bin bin, String owner) {
+    return (bin.getDiskUse() >= bin.getMemoryUse() ? "the disk of " : "the index memory of ")
+        + owner;
+  }
+
   private static String describeHottestTask(Placement placement) {
     LoadModel model = placement.getModel();
     TaskProfile task =
         Collections.max(placement.getTasks(), Comparator.comparingDouble(model::computeWork));
     return String.format(
         Locale.ROOT,
-        "%s alone, with %d%% of the records of %s, saturates a worker at %,.0f records/s; more"
+        "%s alone, with %d%% of the work of %s, saturates a worker at %,.0f records/s; more"
             + " workers cannot help it",
         task.id(),
         toPercent(task.share()),
@@ -205,7 +241,16 @@ final class Explainer {
     double meanWork = placement.computeMeanWork();
     double room = Math.max(0, placement.getModel().getTargetLoad() - (meanLoad - meanWork));
     return Math.clamp(
-        (long) Math.ceil(placement.countBins() * meanWork / room), 1, placement.getTasks().size());
+        Math.max(
+            (long) Math.ceil(placement.countBins() * meanWork / room),
+            countStorageWorkers(placement)),
+        1,
+        placement.getTasks().size());
+  }
+
+  private static int countStorageWorkers(Placement placement) {
+    double totalUse = placement.getBins().stream().mapToDouble(Bin::getStorageUse).sum();
+    return (int) Math.ceil(totalUse / Tuning.TARGET_STORAGE_USE);
   }
 
   private static int countMinBins(Placement placement) {

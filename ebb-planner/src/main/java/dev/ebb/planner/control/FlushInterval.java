@@ -2,6 +2,8 @@ package dev.ebb.planner.control;
 
 import dev.ebb.cluster.Relays;
 import dev.ebb.cluster.metadata.Layout;
+import dev.ebb.planner.Numerics;
+import dev.ebb.planner.Tuning;
 import java.time.Duration;
 
 /**
@@ -15,17 +17,37 @@ final class FlushInterval {
   /** A record waits up to one interval for its wave, and half of one is left for stalls. */
   private static final double FIXED_INTERVAL_COUNT = 1.5;
 
-  /** The mean part of an interval in which a chain processes and commits a wave. */
+  /** The least part of an interval in which a chain processes and commits a wave. */
   private static final double INTERVALS_PER_CHAIN = 0.5;
+
+  /** A wave takes longer on workers that execute most of the time. Its slowest one counts. */
+  private static final double INTERVALS_PER_EXECUTION_LOAD = 1.6;
+
+  /** A smaller change is not worth shifting the ticks of all workers and producers. */
+  private static final double MIN_CHANGE = 0.1;
 
   /** A short timer adds a whole interval, however few chains there are. */
   private static final double MIN_INTERVAL_COUNT = 3;
 
-  private FlushInterval() {}
+  private double smoothedLoad;
+  private double appliedLoad;
 
-  static Duration computeInterval(Layout layout, Duration latencyLimit, int workerCount) {
+  /** Adds that the mean worker has executed stages for the fraction {@code load} of its time. */
+  void addExecutionLoad(double load, double elapsedSeconds) {
+    smoothedLoad =
+        Numerics.interpolate(
+            load, smoothedLoad, Numerics.computeDecay(elapsedSeconds, Tuning.TRANSIENT_SECONDS));
+    if (Math.abs(smoothedLoad - appliedLoad) > MIN_CHANGE) {
+      appliedLoad = smoothedLoad;
+    }
+  }
+
+  Duration computeInterval(Layout layout, Duration latencyLimit, int workerCount) {
     // Relays exchange frames once per interval.
-    double intervalsPerChain = Relays.isRelayed(workerCount) ? 1 : INTERVALS_PER_CHAIN;
+    double intervalsPerChain =
+        Relays.isRelayed(workerCount)
+            ? 1
+            : Math.clamp(INTERVALS_PER_EXECUTION_LOAD * appliedLoad, INTERVALS_PER_CHAIN, 1);
     double intervalCount =
         Math.max(
             MIN_INTERVAL_COUNT, FIXED_INTERVAL_COUNT + intervalsPerChain * layout.getPromptDepth());

@@ -2,11 +2,20 @@ package dev.ebb.planner.estimate;
 
 import dev.ebb.planner.Tuning;
 
-/** A weighted mean in which earlier samples fade, and which starts from a prior of weight 1. */
+/** A weighted mean in which earlier samples fade, and which starts from a prior. */
 final class DecayingMean {
+  private final double priorWeight;
   private double weightedSum;
   private double totalWeight;
   private boolean isRestarted;
+
+  DecayingMean() {
+    this(1);
+  }
+
+  DecayingMean(double priorWeight) {
+    this.priorWeight = priorWeight;
+  }
 
   void addSample(double value, double weight) {
     weightedSum += weight * value;
@@ -27,7 +36,7 @@ final class DecayingMean {
   }
 
   double computeMean(double prior) {
-    double priorWeight = isRestarted ? Math.max(0, 1 - totalWeight) : 1;
-    return (weightedSum + priorWeight * prior) / (totalWeight + priorWeight);
+    double weight = isRestarted ? Math.max(0, priorWeight - totalWeight) : priorWeight;
+    return (weightedSum + weight * prior) / (totalWeight + weight);
   }
 }

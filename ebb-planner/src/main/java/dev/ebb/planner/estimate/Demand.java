@@ -8,10 +8,12 @@ package dev.ebb.planner.estimate;
  * @param backlogGrowth the records that are added to those per second
  * @param isSaturated whether work waits for the CPU of some worker
  * @param isThrottled whether producers wait, for any reason. They may then offer more than is seen.
+ * @param isCatchingUp whether the workers admit records faster than producers create them
  */
 public record Demand(
     double rate,
     double backlogRecords,
     double backlogGrowth,
     boolean isSaturated,
-    boolean isThrottled) {}
+    boolean isThrottled,
+    boolean isCatchingUp) {}

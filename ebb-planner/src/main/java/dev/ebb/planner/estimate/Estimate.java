@@ -4,11 +4,8 @@ import dev.ebb.cluster.NodeId;
 import dev.ebb.planner.Numerics;
 import dev.ebb.planner.Tuning;
 import dev.ebb.planner.Usage;
-import dev.ebb.planner.model.Bin;
-import dev.ebb.planner.model.Machine;
 import dev.ebb.planner.model.Placement;
 import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,16 +14,16 @@ import org.jspecify.annotations.Nullable;
  * @param placement the running workers, with each task at its location, at the present rate
  * @param measurements the latest of each worker that has reported
  * @param demand null just after a task has lost its owner, or while an owner's report is missing
- * @param noise how much loads vary from second to second: 0 as on dedicated cores, up to 1 as on
- *     shared VMs
  */
 public record Estimate(
-    Placement placement,
-    Map<NodeId, Measurement> measurements,
-    @Nullable Demand demand,
-    double noise) {
-  /** One report, in the terms of the cost model. */
-  public record Measurement(double load, double compilerLoad, Usage usage) {}
+    Placement placement, Map<NodeId, Measurement> measurements, @Nullable Demand demand) {
+  /**
+   * One report, in the terms of the cost model.
+   *
+   * @param slowdown the factor by which the execution has exceeded that of warm code
+   */
+  public record Measurement(
+      double load, double compilerLoad, boolean isSaturated, double slowdown, Usage usage) {}
 
   /**
    * Returns whether {@code node} has reported no tasks. During a warm-up, its reports are empty.
@@ -36,29 +33,33 @@ public record Estimate(
     return measurement == null ? !measurements.isEmpty() : measurement.usage().taskCount() == 0;
   }
 
-  /**
-   * Returns the load of the compiler on {@code bin}, which the model omits, if it gets a task now.
-   */
-  public double predictCompilerLoad(Bin bin) {
-    NodeId node = Objects.requireNonNull(bin.getMachine().node());
-    Measurement measurement = measurements.get(node);
-    if (isWarmingUp(node)) {
-      return Tuning.COLD_COMPILER_LOAD / bin.getMachine().speed();
-    }
-    return measurement == null ? 0 : measurement.compilerLoad();
+  /** Returns whether most workers compile so much that the measured costs will still fall. */
+  public boolean isCompiling() {
+    return Numerics.computeMedian(
+            measurements.values().stream().mapToDouble(Measurement::compilerLoad))
+        > 2 * Tuning.LOAD_TOLERANCE;
   }
 
-  /**
-   * Returns the factor, at least 1, by which the latest load of {@code bin} exceeded the model's.
-   */
-  public double computeSlowdown(Bin bin) {
-    Machine machine = bin.getMachine();
-    Measurement measurement = measurements.get(Objects.requireNonNull(machine.node()));
-    if (measurement == null || measurement.usage().taskCount() == 0) {
-      return 1;
-    }
-    double load =
-        placement.getModel().getCosts().computeLoad(measurement.usage()) / machine.speed();
-    return Math.max(1, Numerics.divideOrZero(measurement.load(), load + machine.residualLoad()));
+  /** Returns the latest load of the median worker with tasks. */
+  public double computeMedianLoad() {
+    return Numerics.computeMedian(
+        measurements.values().stream()
+            .filter(each -> each.usage.taskCount() > 0)
+            .mapToDouble(Measurement::load));
+  }
+
+  /** Returns the fraction of the workers with tasks that were saturated in the last second. */
+  public double computeSaturatedFraction() {
+    return measurements.values().stream()
+        .filter(each -> each.usage.taskCount() > 0)
+        .mapToInt(each -> each.isSaturated ? 1 : 0)
+        .average()
+        .orElse(0);
+  }
+
+  /** Returns the cores of speed 1 that all tasks have used for execution in the last second. */
+  public double sumExecution() {
+    return measurements.values().stream().mapToDouble(each -> each.usage.executionNanos()).sum()
+        / Numerics.NANOS_PER_SECOND;
   }
 }

@@ -25,12 +25,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the workers' reports into an {@link Estimate}. */
 public final class Estimator {
+  /** A chain that executes less per second does not show how its tasks differ. */
+  private static final double NEGLIGIBLE_NANOS = 1e7;
+
   private final List<Deployment.ChainDescriptor> chains;
   private final CostEstimator costEstimator;
   private final TrafficStatistics traffic;
@@ -38,10 +40,10 @@ public final class Estimator {
   /** By chain and shard. */
   private final List<List<TaskStatistics>> tasks;
 
-  private final List<ShardShares> shardShares;
   private final Map<NodeId, MachineStatistics> machines = new HashMap<>();
   private final Map<NodeId, Estimate.Measurement> measurements = new HashMap<>();
 
+  private final SpeedEstimator speedEstimator = new SpeedEstimator();
   private final ReliefCorrections corrections = new ReliefCorrections();
   private final NoiseEstimator noiseEstimator = new NoiseEstimator();
   private final TargetLoadEstimator targetLoad = new TargetLoadEstimator();
@@ -49,7 +51,6 @@ public final class Estimator {
   private CostModel costs;
   private boolean isBacklogged;
   private double orphanSeconds;
-  private double secondsSinceOverload = Double.POSITIVE_INFINITY;
 
   /** Creates an estimator that continues from an earlier leader's {@code recordedCosts}. */
   public Estimator(
@@ -57,7 +58,6 @@ public final class Estimator {
     chains = deployment.chains();
     costEstimator = new CostEstimator(omittedTerms, recordedCosts);
     traffic = new TrafficStatistics(chains);
-    shardShares = chains.stream().map(chain -> new ShardShares(chain.shardCount())).toList();
     tasks =
         chains.stream()
             .map(chain -> Stream.generate(TaskStatistics::new).limit(chain.shardCount()).toList())
@@ -74,32 +74,27 @@ public final class Estimator {
       Duration latencyLimit) {
     updateMachines(observations, elapsedSeconds);
     restartSlowMachines();
-    updateTasks(observations, elapsedSeconds);
-    secondsSinceOverload = isOverloaded() ? 0 : secondsSinceOverload + elapsedSeconds;
+    speedEstimator.addObservations(observations, observation -> getMachine(observation.node()));
+    updateTasks(observations);
     orphanSeconds = hasOrphans(snapshot) ? orphanSeconds + elapsedSeconds : 0;
-    updateSpeeds(observations);
 
     traffic.decayWeights(Numerics.computeDecay(elapsedSeconds, Tuning.TRANSIENT_SECONDS));
-    addTraffic(traffic, observations);
+    observations.forEach(
+        observation -> traffic.addObservation(observation, getMachine(observation.node())));
     double[] offeredRates = sumByChain(TaskStatistics::getOfferedRate);
     for (int chain = 0; chain < offeredRates.length; chain++) {
       traffic.addIngress(chain, elapsedSeconds * offeredRates[chain]);
     }
     List<Double> executionNanos = traffic.listExecutionNanos();
-    for (int chain = 0; chain < chains.size(); chain++) {
-      for (TaskStatistics task : tasks.get(chain)) {
-        task.updateQueueDelay(executionNanos.get(chain), elapsedSeconds);
-      }
-    }
+    updateWork(observations, executionNanos, elapsedSeconds);
     corrections.advanceTime(elapsedSeconds);
     costEstimator.advanceTime(elapsedSeconds);
     costs = costEstimator.fitCosts(executionNanos);
     Placement placement = createPlacement(snapshot, flushInterval);
-    double[] extraFractions = computeExtraFractions(placement.getModel());
-    observations.forEach(observation -> explainLoad(observation, placement, extraFractions));
+    observations.forEach(observation -> explainLoad(observation, placement));
 
     addTraces(observations, placement, flushInterval, latencyLimit);
-    targetLoad.advanceTime(elapsedSeconds, noiseEstimator.computeNoise());
+    targetLoad.advanceTime(elapsedSeconds);
     Set<NodeId> nodes =
         snapshot.workers().stream().map(WorkerSlot::node).collect(Collectors.toSet());
     machines.keySet().retainAll(nodes);
@@ -116,8 +111,7 @@ public final class Estimator {
     return new Estimate(
         placement,
         Map.copyOf(measurements),
-        isFailingOver ? null : estimateDemand(nowNanos, snapshot, placement),
-        noiseEstimator.computeNoise());
+        isFailingOver ? null : estimateDemand(nowNanos, snapshot, placement));
   }
 
   /**
@@ -126,28 +120,14 @@ public final class Estimator {
    */
   public Estimate includeMeasuredWork(Estimate estimate, double rate) {
     Placement placement = estimate.placement();
-    double[] extraFractions = computeExtraFractions(placement.getModel().withRate(rate));
-    double[] measuredNanos = sumByChain(TaskStatistics::computeExecutionNanos);
-    double[] extraNanos = new double[chains.size()];
-    Arrays.setAll(extraNanos, chain -> extraFractions[chain] * measuredNanos[chain]);
-    var profiles = new ArrayList<TaskProfile>();
-    for (TaskProfile task : placement.getTasks()) {
-      // The extra execution is divided among the tasks as measured, and not as records arrive.
-      double chainNanos = measuredNanos[task.getChain()];
-      double extraFraction = extraFractions[task.getChain()];
-      double measuredShare =
-          Numerics.divideOrZero(getTask(task.id()).computeExecutionNanos(), chainNanos);
-      profiles.add(task.withShare(task.share() + extraFraction * (measuredShare - task.share())));
-    }
+    LoadModel model = placement.getModel().withRate(rate);
+    double[] extraNanos = sumByChain(TaskStatistics::computeExecutionNanos);
+    Arrays.setAll(
+        extraNanos, chain -> Math.max(0, extraNanos[chain] - model.predictExecutionNanos(chain)));
     return new Estimate(
-        new Placement(
-            placement.getModel().withExtraNanos(extraNanos),
-            profiles,
-            placement.getBins().stream().map(Bin::getMachine).toList(),
-            TaskProfile::location),
+        placement.copyWithModel(placement.getModel().withExtraNanos(extraNanos)),
         estimate.measurements(),
-        estimate.demand(),
-        estimate.noise());
+        estimate.demand());
   }
 
   private void updateMachines(List<Observation> observations, double elapsedSeconds) {
@@ -174,7 +154,7 @@ public final class Estimator {
     }
   }
 
-  private void updateTasks(List<Observation> observations, double elapsedSeconds) {
+  private void updateTasks(List<Observation> observations) {
     // A producer that one worker delays may fall behind on all its partitions.
     boolean isSaturated = isAnyWorkerSaturated();
     isBacklogged = observations.stream().anyMatch(Observation::isBacklogged);
@@ -184,44 +164,52 @@ public final class Estimator {
         if (report.phase() != TaskReport.Phase.RECOVERING) {
           TaskStatistics task = getTask(report.task());
           task.addReport(observation, report, isSaturated, isBacklogged);
-          task.addExecution(observation, coreSpeed * observation.getCpuNanos(report));
+          task.addExecution(observation, report, coreSpeed * observation.getCpuNanos(report));
         }
       }
     }
-    for (int chain = 0; chain < chains.size(); chain++) {
-      if (tasks.get(chain).stream().allMatch(TaskStatistics::hasReport)) {
-        double[] rates =
-            tasks.get(chain).stream().mapToDouble(TaskStatistics::getArrivalRate).toArray();
-        shardShares.get(chain).addRates(rates, elapsedSeconds, isSaturated);
+  }
+
+  /**
+   * A task that lags executes as much as it gets of the CPU, so its arrivals show what it needs.
+   */
+  private void updateWork(
+      List<Observation> observations, List<Double> executionNanos, double elapsedSeconds) {
+    var workNanos = new HashMap<TaskId, Double>();
+    for (Observation observation : observations) {
+      double slowdown = speedEstimator.getLatestSlowdown(observation.node());
+      for (TaskReport report : observation.report().tasks()) {
+        TaskStatistics task = getTask(report.task());
+        double recordNanos = task.computeRecordNanos(executionNanos.get(report.task().chain()));
+        task.updateQueueDelay(recordNanos, observation.getSeconds());
+        if (observation.isRepresentative()) {
+          workNanos.put(
+              report.task(),
+              task.isLagging() && observation.isSaturated() && task.getArrivalRate() > 0
+                  ? task.getArrivalRate() * recordNanos
+                  : observation.getCpuNanos(report) / slowdown / observation.getSeconds());
+        }
       }
     }
-  }
-
-  /** Compares workers within the same second, so that a change of the records' cost cancels out. */
-  private void updateSpeeds(List<Observation> observations) {
-    var latestTraffic = new TrafficStatistics(chains);
-    addTraffic(latestTraffic, observations);
-    List<Double> executionNanos = latestTraffic.listExecutionNanos();
-    for (Observation observation : observations) {
-      double averageNanos =
-          observation.report().tasks().stream()
-              .mapToDouble(
-                  task -> task.processedRecords() * executionNanos.get(task.task().chain()))
-              .sum();
-      getMachine(observation.node()).updateSpeed(observation, averageNanos);
-    }
-  }
-
-  private void addTraffic(TrafficStatistics statistics, List<Observation> observations) {
-    observations.forEach(
-        observation -> statistics.addObservation(observation, getMachine(observation.node())));
+    // If a key has become hot, the earlier shares of its whole chain are obsolete.
+    workNanos.entrySet().stream()
+        .filter(
+            work ->
+                work.getValue()
+                    > Math.max(
+                        Numerics.NANOS_PER_SECOND,
+                        Tuning.MAX_GROWTH * getTask(work.getKey()).computeWorkNanos()))
+        .map(work -> work.getKey().chain())
+        .collect(Collectors.toSet())
+        .forEach(chain -> tasks.get(chain).forEach(TaskStatistics::forgetWork));
+    workNanos.forEach((task, nanos) -> getTask(task).addWork(nanos, elapsedSeconds));
   }
 
   /**
    * Compares a worker's load with the prediction for the records that it processed. Unlike its
    * tasks' arrival rates, those explain the load during an overload too.
    */
-  private void explainLoad(Observation observation, Placement placement, double[] extraFractions) {
+  private void explainLoad(Observation observation, Placement placement) {
     Bin bin = placement.findBin(observation.node());
     if (bin == null) {
       return;
@@ -238,45 +226,31 @@ public final class Estimator {
               shares[chain]
                   + Numerics.divideOrZero((double) task.processedRecords(), chainRecords));
     }
+    MachineStatistics machine = getMachine(observation.node());
+    // Costly records and timers move with their task, so they must not count for the machine.
+    double executionNanos =
+        observation.report().tasks().stream().mapToDouble(observation::getCpuNanos).sum()
+            / observation.getSeconds();
+    Usage predicted = placement.predictUsage(bin, shares);
     Usage usage =
-        addExtraExecution(placement.predictUsage(bin, shares), observation, extraFractions);
+        predicted.withExecutionNanos(
+            executionNanos / speedEstimator.getLatestSlowdown(observation.node()));
     measurements.put(
         observation.node(),
-        new Estimate.Measurement(observation.getLoad(), observation.getCompilerLoad(), usage));
+        new Estimate.Measurement(
+            observation.getLoad(),
+            observation.getCompilerLoad(),
+            observation.isSaturated(),
+            Numerics.divideOrZero(
+                executionNanos * machine.getCoreSpeed(), predicted.executionNanos()),
+            usage));
     // The model cannot explain the backlog that a worker clears while nothing arrives.
     if (observation.isSaturated() && model.getRate() == 0) {
       return;
     }
     double speed = bin.getMachine().speed();
-    MachineStatistics machine = getMachine(observation.node());
     costEstimator.addSample(usage, speed, observation.getLoad(), machine.getFitWeight(observation));
     machine.addLoad(observation, usage);
-  }
-
-  /** Extra execution moves with its task, so it must not count as a cost of the machine. */
-  private Usage addExtraExecution(Usage usage, Observation observation, double[] extraFractions) {
-    double scale = getMachine(observation.node()).getCoreSpeed() / observation.getSeconds();
-    double measuredNanos = 0;
-    double extraNanos = 0;
-    for (TaskReport task : observation.report().tasks()) {
-      double nanos = scale * observation.getCpuNanos(task);
-      measuredNanos += nanos;
-      extraNanos += nanos * extraFractions[task.task().chain()];
-    }
-    return usage.withExecutionNanos(
-        usage.executionNanos() + Math.clamp(measuredNanos - usage.executionNanos(), 0, extraNanos));
-  }
-
-  /** Returns the fraction of each chain's measured execution that exceeds that of {@code model}. */
-  private double[] computeExtraFractions(LoadModel model) {
-    double[] measuredNanos = sumByChain(TaskStatistics::computeExecutionNanos);
-    return IntStream.range(0, chains.size())
-        .mapToDouble(
-            chain ->
-                Numerics.divideOrZero(
-                    Math.max(0, measuredNanos[chain] - model.predictExecutionNanos(chain)),
-                    measuredNanos[chain]))
-        .toArray();
   }
 
   /** Overloads and moves must not lower the target, which would add workers, and so moves. */
@@ -296,11 +270,9 @@ public final class Estimator {
             steadyLoads.put(node, placement.predictPlanningLoad(bin));
           }
         });
-    double noise = noiseEstimator.computeNoise();
     observations.stream()
         .flatMap(observation -> observation.report().traces().traces().stream())
-        .forEach(
-            trace -> targetLoad.addTrace(trace, steadyLoads, noise, flushInterval, latencyLimit));
+        .forEach(trace -> targetLoad.addTrace(trace, steadyLoads, flushInterval, latencyLimit));
   }
 
   private @Nullable Demand estimateDemand(
@@ -316,11 +288,9 @@ public final class Estimator {
     double rate = placement.getModel().getRate();
     boolean isSaturated = isAnyWorkerSaturated();
     // While the others have room, the backlog of a slow worker calls for moves only.
-    boolean hasRoom =
-        !areManyWorkersSaturated()
-            && placement.predictMeanLoad() < placement.getModel().getTargetLoad();
+    boolean hasRoom = !areManyWorkersSaturated() && placement.predictMeanLoad() < Tuning.MAX_LOAD;
     if (!isSaturated || hasRoom) {
-      return new Demand(rate, 0, 0, isSaturated, isThrottled);
+      return new Demand(rate, 0, 0, isSaturated, isThrottled, isCatchingUp());
     }
     double queuedRecords = traffic.convertToIngress(sumByChain(TaskStatistics::countQueuedRecords));
     double saturatedSeconds =
@@ -336,32 +306,47 @@ public final class Estimator {
             queuedRecords / saturatedSeconds,
             sumOverTasks(task -> task.getOfferedRate() - task.getAdmittedRate())),
         isSaturated,
-        isThrottled);
+        isThrottled,
+        isCatchingUp());
   }
 
   /** Saturated workers are offered at least what they process, whenever they admitted it. */
   private double estimateRate() {
     double offeredRate = sumOverTasks(TaskStatistics::getOfferedRate);
-    return isOverloaded()
+    return isOverloaded() && !isCatchingUp()
         ? Math.max(
             offeredRate, traffic.convertToIngress(sumByChain(TaskStatistics::getProcessedRate)))
         : offeredRate;
   }
 
+  /** Returns whether the timestamps of the admitted records advance faster than the clock. */
+  private boolean isCatchingUp() {
+    return sumOverTasks(TaskStatistics::getAdmittedRate)
+        > (1 + 2 * Tuning.LOAD_TOLERANCE) * sumOverTasks(TaskStatistics::getOfferedRate);
+  }
+
   private Placement createPlacement(ClusterSnapshot snapshot, Duration flushInterval) {
+    // A worker that has fallen behind the others also needs room to catch up.
+    boolean isFewSaturated = !areManyWorkersSaturated();
     return new Placement(
         new LoadModel(
             costs,
             traffic.listProfiles(),
             flushInterval,
-            targetLoad.getTargetLoad(),
+            Math.min(targetLoad.getTargetLoad(), noiseEstimator.computeMaxLoad()),
             estimateRate()),
         listTaskProfiles(snapshot),
         snapshot.workers().stream()
             .map(
                 slot ->
                     getMachine(slot.node())
-                        .toMachine(slot, costs, corrections.getLoad(slot.node())))
+                        .toMachine(
+                            slot,
+                            costs,
+                            corrections.getLoad(slot.node())
+                                + (isFewSaturated && getMachine(slot.node()).isSaturated()
+                                    ? 2 * Tuning.LOAD_TOLERANCE
+                                    : 0)))
             .toList(),
         TaskProfile::location);
   }
@@ -378,41 +363,27 @@ public final class Estimator {
             (snapshot.migrations().containsKey(id) ? snapshot.migrations() : snapshot.placement())
                 .get(id);
         profiles.add(
-            new TaskProfile(id, profiles.size(), shares[shard], task.getStateBytes(), location));
+            new TaskProfile(
+                id,
+                profiles.size(),
+                shares[shard],
+                task.getFootprint(),
+                location,
+                snapshot.standbys().get(id)));
       }
     }
     return profiles;
   }
 
-  /**
-   * Returns each shard's share of the work of {@code chain}. Under saturation, a task without a
-   * long queue needs at most what it executes, so the rest belongs to the lagging ones. That shows
-   * a hot key whose batches are too rare for the arrival rates to show it.
-   */
+  /** Returns each shard's share of the work of {@code chain}. An idle chain has equal shares. */
   private double[] computeShares(int chain) {
     List<TaskStatistics> shards = tasks.get(chain);
-    double[] shares = new double[shards.size()];
-    Arrays.setAll(shares, shardShares.get(chain)::getShare);
-    double chainNanos = shards.stream().mapToDouble(TaskStatistics::getLatestExecutionNanos).sum();
-    int[] laggingShards =
-        IntStream.range(0, shares.length).filter(shard -> shards.get(shard).isLagging()).toArray();
-    if (secondsSinceOverload > Tuning.TRANSIENT_SECONDS
-        || chainNanos == 0
-        || laggingShards.length == 0) {
-      return shares;
-    }
-    double surplusShare = 0;
-    for (int shard = 0; shard < shares.length; shard++) {
-      double measuredShare = shards.get(shard).getLatestExecutionNanos() / chainNanos;
-      if (!shards.get(shard).isLagging() && shares[shard] > measuredShare) {
-        surplusShare += shares[shard] - measuredShare;
-        shares[shard] = measuredShare;
-      }
-    }
-    for (int shard : laggingShards) {
-      shares[shard] += surplusShare / laggingShards.length;
-    }
-    return shares;
+    double[] nanos =
+        shards.stream()
+            .mapToDouble(task -> task.computeWorkNanos() + NEGLIGIBLE_NANOS / shards.size())
+            .toArray();
+    double totalNanos = Arrays.stream(nanos).sum();
+    return Arrays.stream(nanos).map(each -> each / totalNanos).toArray();
   }
 
   private double sumOverTasks(ToDoubleFunction<TaskStatistics> metric) {

@@ -1,5 +1,6 @@
 package dev.ebb.planner.estimate;
 
+import dev.ebb.cluster.control.StateFootprint;
 import dev.ebb.planner.CostModel;
 import dev.ebb.planner.CostTerm;
 import dev.ebb.planner.Numerics;
@@ -43,29 +44,32 @@ final class MachineStatistics {
     streamMeans().forEach(DecayingMean::restart);
   }
 
-  /** Compares the execution in {@code observation} with the time that an average core takes. */
-  void updateSpeed(Observation observation, double averageNanos) {
-    double cpuNanos =
-        observation.report().tasks().stream().mapToDouble(observation::getCpuNanos).sum();
+  /**
+   * Adds that the execution in {@code observation}, which takes a typical core {@code
+   * typicalNanos}, has taken {@code factor} times as long.
+   */
+  void addSlowdown(Observation observation, double factor, double typicalNanos) {
     // Execution says little about a worker that mostly does other things.
     double relevance =
-        Math.min(1, Numerics.divideOrZero(averageNanos, (double) observation.report().busyNanos()));
-    slowdown.addSample(
-        Numerics.divideOrZero(cpuNanos, averageNanos), relevance * observation.getWeight());
+        Math.min(
+            1,
+            Numerics.divideOrZero(
+                factor * typicalNanos, (double) observation.report().busyNanos()));
+    slowdown.addSample(factor, relevance * getWeight(observation));
   }
 
   void addLoad(Observation observation, Usage usage) {
-    load.addSample(observation.getLoad(), observation.getWeight());
+    load.addSample(observation.getLoad(), getWeight(observation));
     for (CostTerm term : CostTerm.values()) {
       amounts
           .computeIfAbsent(term, _ -> new DecayingMean())
-          .addSample(usage.getAmount(term), observation.getWeight());
+          .addSample(usage.getAmount(term), getWeight(observation));
     }
   }
 
   /** A saturated worker weighs most in the fit, since its load is exactly 1. */
   double getFitWeight(Observation observation) {
-    return observation.getWeight() * (isSaturated() ? 2 : 1);
+    return observation.weight() * (isSaturated() ? 2 : 1);
   }
 
   /** Returns whether the tasks are warm, and the worker keeps up with them. */
@@ -78,7 +82,7 @@ final class MachineStatistics {
   }
 
   boolean isSaturated() {
-    return saturatedSeconds > Tuning.TRANSIENT_SECONDS;
+    return Math.round(saturatedSeconds) >= Tuning.TRANSIENT_SECONDS;
   }
 
   double getSecondsSinceMove() {
@@ -114,8 +118,16 @@ final class MachineStatistics {
         speed,
         getCoreSpeed(),
         residualLoad + addedLoad,
-        slot.diskBytes(),
+        new StateFootprint(
+            slot.diskBytes(), StateFootprint.getIndexBudgetBytes(slot.memoryBytes())),
         slot.isReleasable());
+  }
+
+  /** Cold code says little about later costs, but a worker that it saturates must lose tasks. */
+  private double getWeight(Observation observation) {
+    return isSaturated() && observation.isRepresentative()
+        ? observation.getSeconds()
+        : observation.weight();
   }
 
   private Stream<DecayingMean> streamMeans() {

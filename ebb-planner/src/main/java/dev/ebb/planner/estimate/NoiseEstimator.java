@@ -3,25 +3,34 @@ package dev.ebb.planner.estimate;
 import dev.ebb.planner.Numerics;
 import dev.ebb.planner.Tuning;
 
-/** Measures {@link Estimate#noise}, from which the planner derives its margins. */
+/** Measures how much loads vary from second to second, and so the headroom that they need. */
 final class NoiseEstimator {
-  private final DecayingMean variation = new DecayingMean();
+  private static final double INITIAL_VARIATION = 0.08;
 
-  /** Adds two consecutive observations of one worker. The busier it is, the more they weigh. */
+  private final DecayingMean variation = new DecayingMean(Tuning.TRANSIENT_SECONDS);
+
+  /**
+   * Adds two consecutive observations of one worker. Those far below the target load weigh little.
+   */
   void addChange(Observation previous, Observation latest) {
     double meanLoad = (previous.getLoad() + latest.getLoad()) / 2;
+    // Saturation cuts off the variation.
+    if (meanLoad > Tuning.MAX_LOAD) {
+      return;
+    }
     variation.addSample(
         Numerics.divideOrZero(Math.abs(latest.getLoad() - previous.getLoad()), meanLoad),
-        meanLoad * latest.getWeight());
+        StrictMath.pow(Math.min(1, meanLoad / Tuning.MIN_TARGET_LOAD), 4) * latest.weight());
   }
 
-  /** Loads vary while workers warm up, so the mean forgets in about that time. */
   void advanceTime(double elapsedSeconds) {
-    variation.decayWeights(Numerics.computeDecay(elapsedSeconds, Tuning.WARM_UP_SECONDS / 2));
+    variation.decayWeights(Numerics.computeDecay(elapsedSeconds, Tuning.HALF_LIFE_SECONDS));
   }
 
-  double computeNoise() {
-    double excess = variation.computeMean(Tuning.VM_LOAD_VARIATION) - Tuning.QUIET_LOAD_VARIATION;
-    return Math.clamp(excess / (Tuning.VM_LOAD_VARIATION - Tuning.QUIET_LOAD_VARIATION), 0, 1);
+  /** Returns the highest mean load that does not saturate a worker in its slow seconds. */
+  double computeMaxLoad() {
+    return Math.max(
+        Tuning.MIN_TARGET_LOAD,
+        1 / (1 + Tuning.NOISE_HEADROOM * variation.computeMean(INITIAL_VARIATION)));
   }
 }

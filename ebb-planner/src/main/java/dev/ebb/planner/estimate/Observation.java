@@ -10,16 +10,23 @@ import dev.ebb.planner.Tuning;
 /**
  * A report, with the quantities that the planner derives from it.
  *
- * @param hasRecoveringTask computed once, since the statistics of every task need it
+ * @param isRepresentative whether the report is free of stalls and replays
+ * @param weight how much the report says about lasting costs, in seconds
  */
 public record Observation(
-    NodeId node, long arrivalNanos, WorkerReport report, boolean hasRecoveringTask) {
-  public Observation(NodeId node, long arrivalNanos, WorkerReport report) {
-    this(
-        node,
-        arrivalNanos,
-        report,
-        report.tasks().stream().anyMatch(task -> task.phase() == TaskReport.Phase.RECOVERING));
+    NodeId node, long arrivalNanos, WorkerReport report, boolean isRepresentative, double weight) {
+  /** Derives the quantities that the statistics of every task need. */
+  public static Observation of(NodeId node, long arrivalNanos, WorkerReport report) {
+    var raw = new Observation(node, arrivalNanos, report, false, 0);
+    boolean isRepresentative =
+        raw.getSeconds() < Tuning.TRANSIENT_SECONDS
+            && report.tasks().stream()
+                .noneMatch(task -> task.phase() == TaskReport.Phase.RECOVERING);
+    double weight =
+        isRepresentative && !report.tasks().isEmpty()
+            ? raw.getSeconds() * Numerics.computeDecay(raw.getCompilerLoad(), Tuning.LOAD_TOLERANCE)
+            : 0;
+    return new Observation(node, arrivalNanos, report, isRepresentative, weight);
   }
 
   double getSeconds() {
@@ -60,11 +67,6 @@ public record Observation(
     return report.tasks().stream().allMatch(task -> task.phase() == TaskReport.Phase.RUNNING);
   }
 
-  /** Returns whether the report is free of stalls and replays. */
-  boolean isRepresentative() {
-    return getSeconds() < Tuning.TRANSIENT_SECONDS && !hasRecoveringTask;
-  }
-
   /**
    * Returns the execution time of {@code task}, without that in which other threads had the core.
    */
@@ -72,13 +74,6 @@ public record Observation(
     long loopNanos = report.cpuTime().loopNanos();
     return task.executionNanos()
         * (report.busyNanos() <= loopNanos ? 1 : (double) loopNanos / report.busyNanos());
-  }
-
-  /** Returns how much the report says about lasting costs, in seconds. */
-  double getWeight() {
-    return isRepresentative() && !report.tasks().isEmpty()
-        ? getSeconds() * Numerics.computeDecay(getCompilerLoad(), Tuning.LOAD_TOLERANCE)
-        : 0;
   }
 
   private double toLoad(long nanos) {

@@ -25,29 +25,20 @@ final class TargetLoadEstimator {
   private static final double WINDOW_SECONDS = 10;
   private static final double LATE_FRACTION = 0.01;
 
-  private static final double MEMORY_SECONDS = Tuning.LATE_WINDOW_WEIGHT * Tuning.HALF_LIFE_SECONDS;
-
   private record Sample(double maxLoad, long weight) {}
 
   private final List<Sample> samples = new ArrayList<>();
   private double windowSeconds;
 
-  /** The recent windows with samples. Without noise, the first few suffice to move the target. */
-  private double windowCount;
-
-  private double targetLoad = Tuning.MIN_TARGET_LOAD + Tuning.LOAD_TOLERANCE;
+  private final DecayingMean maxLoad = new DecayingMean();
 
   double getTargetLoad() {
-    return targetLoad;
+    return maxLoad.computeMean(Tuning.MAX_TARGET_LOAD);
   }
 
   /** Adds {@code trace}, given the mean {@code loads} of the workers that are in a steady state. */
   void addTrace(
-      Trace trace,
-      Map<NodeId, Double> loads,
-      double noise,
-      Duration flushInterval,
-      Duration latencyLimit) {
+      Trace trace, Map<NodeId, Double> loads, Duration flushInterval, Duration latencyLimit) {
     double slackMs = (double) latencyLimit.toMillis();
     var cpuWaitsMs = new LinkedHashMap<NodeId, Long>();
     double highestLoad = 0;
@@ -62,18 +53,19 @@ final class TargetLoadEstimator {
       }
       highestLoad = Math.max(highestLoad, load);
     }
-    // A worker far from the target does not show how often noise would saturate one at the target.
-    double excess = highestLoad - targetLoad;
+    // A worker far from the target does not show how long the waits would be at the target.
+    double targetLoad = getTargetLoad();
     if (slackMs > 0
         && 2 * highestLoad > targetLoad
-        && noise * excess > -2 * Tuning.LOAD_TOLERANCE
-        && excess < Tuning.LOAD_TOLERANCE) {
-      double margin = Numerics.interpolate(Tuning.QUIET_WAIT_MARGIN, Tuning.WAIT_MARGIN, noise);
-      // Under noise, the slow seconds leave a backlog at a higher load.
-      double maxBatchMs = (1 - noise) * (double) flushInterval.toMillis();
+        && highestLoad < targetLoad + Tuning.LOAD_TOLERANCE) {
       samples.add(
           new Sample(
-              computeMaxLoad(cpuWaitsMs, loads, maxBatchMs, slackMs / margin), trace.weight()));
+              computeMaxLoad(
+                  cpuWaitsMs,
+                  loads,
+                  (double) flushInterval.toMillis(),
+                  slackMs / Tuning.WAIT_MARGIN),
+              trace.weight()));
     }
   }
 
@@ -100,20 +92,16 @@ final class TargetLoadEstimator {
     return 2 * maxWaitMs / (sumMs + Math.sqrt(discriminant));
   }
 
-  void advanceTime(double elapsedSeconds, double noise) {
+  void advanceTime(double elapsedSeconds) {
     windowSeconds += elapsedSeconds;
     if (windowSeconds < WINDOW_SECONDS) {
       return;
     }
-    windowCount *= Numerics.computeDecay(windowSeconds, MEMORY_SECONDS);
+    maxLoad.decayWeights(Numerics.computeDecay(windowSeconds, Tuning.HALF_LIFE_SECONDS));
     if (!samples.isEmpty()) {
-      double maxLoad =
+      double load =
           Math.clamp(computeWindowMaxLoad(), Tuning.MIN_TARGET_LOAD, Tuning.MAX_TARGET_LOAD);
-      double weight = maxLoad < targetLoad ? Tuning.LATE_WINDOW_WEIGHT : 1;
-      windowCount++;
-      double maxWindowCount = 1 / (1 - Numerics.computeDecay(windowSeconds, MEMORY_SECONDS));
-      double pastWeight = Numerics.interpolate(windowCount, maxWindowCount, noise);
-      targetLoad += (maxLoad - targetLoad) * weight / (pastWeight + weight);
+      maxLoad.addSample(load, load < getTargetLoad() ? Tuning.LATE_WINDOW_WEIGHT : 1);
     }
     samples.clear();
     windowSeconds = 0;

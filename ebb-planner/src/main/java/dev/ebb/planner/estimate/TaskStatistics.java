@@ -1,6 +1,7 @@
 package dev.ebb.planner.estimate;
 
 import dev.ebb.cluster.NodeId;
+import dev.ebb.cluster.control.StateFootprint;
 import dev.ebb.cluster.control.TaskReport;
 import dev.ebb.planner.Numerics;
 import dev.ebb.planner.Tuning;
@@ -17,7 +18,7 @@ final class TaskStatistics {
   private long reportNanos;
   private long timestampMs;
   private long backlogRecords;
-  private long stateBytes;
+  private StateFootprint footprint = new StateFootprint(0, 0);
   private double offeredRate;
   private double admittedRate;
   private double arrivalRate;
@@ -34,8 +35,9 @@ final class TaskStatistics {
   private double holdSeconds;
 
   private double secondsSinceLongQueue = Double.POSITIVE_INFINITY;
-  private double latestExecutionNanos;
+  private final DecayingMean workNanos = new DecayingMean(Tuning.LOAD_TOLERANCE);
   private double weightedExecutionNanos;
+  private double weightedRecords;
   private double weightedSeconds;
 
   /**
@@ -74,7 +76,7 @@ final class TaskStatistics {
     reportNanos = observation.arrivalNanos();
     backlogRecords = report.backlogRecords();
     isStopped = report.phase() == TaskReport.Phase.STOPPED;
-    stateBytes = report.stateBytes();
+    footprint = report.footprint();
   }
 
   /** Returns the seconds in which producers created the records that {@code report} admitted. */
@@ -104,11 +106,11 @@ final class TaskStatistics {
   }
 
   /** Adds that the task executed for {@code nanos} on a core of speed 1 in {@code observation}. */
-  void addExecution(Observation observation, double nanos) {
+  void addExecution(Observation observation, TaskReport report, double nanos) {
     double decay = Numerics.computeDecay(observation.getSeconds(), Tuning.TRANSIENT_SECONDS);
-    latestExecutionNanos = nanos / observation.getSeconds();
-    weightedExecutionNanos = decay * weightedExecutionNanos + observation.getWeight() * nanos;
-    weightedSeconds = decay * weightedSeconds + observation.getWeight() * observation.getSeconds();
+    weightedExecutionNanos = decay * weightedExecutionNanos + observation.weight() * nanos;
+    weightedRecords = decay * weightedRecords + observation.weight() * report.processedRecords();
+    weightedSeconds = decay * weightedSeconds + observation.weight() * observation.getSeconds();
   }
 
   /** Returns the recent execution per second, of records and timers, on a warm core of speed 1. */
@@ -116,9 +118,25 @@ final class TaskStatistics {
     return Numerics.divideOrZero(weightedExecutionNanos, weightedSeconds);
   }
 
-  /** Returns the execution per second in the latest report. */
-  double getLatestExecutionNanos() {
-    return latestExecutionNanos;
+  /** Returns the recent execution per record, or about {@code chainNanos} if there were few. */
+  double computeRecordNanos(double chainNanos) {
+    return (weightedExecutionNanos + chainNanos) / (weightedRecords + 1);
+  }
+
+  /** Adds that the task has needed {@code nanos} per second on a warm core, for {@code seconds}. */
+  void addWork(double nanos, double seconds) {
+    workNanos.decayWeights(Numerics.computeDecay(seconds, Tuning.TASK_HALF_LIFE_SECONDS));
+    workNanos.addSample(nanos, seconds);
+  }
+
+  /** Lets the next {@link #addWork} replace nearly all earlier ones. */
+  void forgetWork() {
+    workNanos.decayWeights(Tuning.LOAD_TOLERANCE);
+  }
+
+  /** Unlike {@link #computeExecutionNanos}, this includes the work that has had to wait. */
+  double computeWorkNanos() {
+    return workNanos.computeMean(0);
   }
 
   /** Records whether the queue, at {@code recordNanos} a record, takes the task over a second. */
@@ -153,10 +171,6 @@ final class TaskStatistics {
     return offeredRate;
   }
 
-  boolean hasReport() {
-    return reporter != null;
-  }
-
   double getAdmittedRate() {
     return admittedRate;
   }
@@ -166,7 +180,7 @@ final class TaskStatistics {
     return offeredRate * lagSeconds;
   }
 
-  long getStateBytes() {
-    return stateBytes;
+  StateFootprint getFootprint() {
+    return footprint;
   }
 }

@@ -35,7 +35,7 @@ final class TrafficStatistics {
   }
 
   void addObservation(Observation observation, MachineStatistics machine) {
-    double weight = observation.getWeight();
+    double weight = observation.weight();
     for (TaskReport task : observation.report().tasks()) {
       Sums sums = chains.get(task.task().chain());
       for (int target = 0; target < task.sentRecords().size(); target++) {

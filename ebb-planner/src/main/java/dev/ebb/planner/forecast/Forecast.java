@@ -5,25 +5,36 @@ package dev.ebb.planner.forecast;
  *
  * @param placementRate the rate by the time that a move would have ended
  * @param sizingRate the highest rate before a worker that is requested later could help
- * @param scaleInMargin the multiple of {@code sizingRate} for which fewer workers must suffice
+ * @param keptRate the rate, at least {@code sizingRate}, for which a scale-in must leave workers
+ * @param trend what has been happening to the demand
  * @param cause why {@code sizingRate} is what it is, for operators
  */
 public record Forecast(
     double currentRate,
     double placementRate,
     double sizingRate,
-    double scaleInMargin,
+    double keptRate,
+    Trend trend,
     String cause) {
+
+  /** How far {@code sizingRate} can be trusted. */
+  public enum Trend {
+    /** It may include noise. */
+    LEVEL,
+    /** A ramp or a pattern puts it clearly above the present rate. */
+    RISING,
+    /** A backlog is shrinking, so the workers process more than producers create. */
+    CATCHING_UP
+  }
 
   /** Returns this forecast for a pipeline that cannot exceed {@code maxRate}. */
   public Forecast limitRate(double maxRate) {
-    return sizingRate <= maxRate
-        ? this
-        : new Forecast(
-            currentRate,
-            Math.min(placementRate, maxRate),
-            maxRate,
-            scaleInMargin,
-            "the limit of the busiest task");
+    return new Forecast(
+        currentRate,
+        Math.min(placementRate, maxRate),
+        Math.min(sizingRate, maxRate),
+        Math.min(keptRate, maxRate),
+        trend,
+        sizingRate <= maxRate ? cause : "the limit of the busiest task");
   }
 }

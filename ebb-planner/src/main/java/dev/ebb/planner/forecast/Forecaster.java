@@ -16,25 +16,33 @@ public final class Forecaster {
   private @Nullable RatePattern pattern;
   private double backlogRecords;
   private double backlogGrowth;
+  private double secondsSinceCatchUp = Double.POSITIVE_INFINITY;
+
+  // The highest slope and the highest rate, both of which fade.
+  private double peakSlope;
+  private double peakRate;
+
+  private double secondsSinceRamp = Double.POSITIVE_INFINITY;
   private double rampStartRate;
   private double lastRiseSeconds = Double.NEGATIVE_INFINITY;
 
-  /** The time of the latest rise that was steeper than a steady rate's drift. */
-  private double lastRampSeconds = Double.NEGATIVE_INFINITY;
-
   public void addSample(double nowSeconds, Demand demand, RateHistory history) {
-    trend.addSample(nowSeconds, demand.rate(), demand.isThrottled());
+    secondsSinceRamp++;
+    trend.addSample(
+        nowSeconds,
+        demand.rate(),
+        demand.isThrottled() || demand.isSaturated() || demand.isCatchingUp());
     if (trend.computeSlope() > 0) {
       lastRiseSeconds = nowSeconds;
     } else if (nowSeconds - lastRiseSeconds > Tuning.WARM_UP_SECONDS) {
       rampStartRate = trend.computeRate();
     }
-    if (trend.computeSlope() * Tuning.HALF_LIFE_SECONDS
-        > Tuning.LOAD_TOLERANCE * trend.computeRate()) {
-      lastRampSeconds = nowSeconds;
-    }
+    double decay = Numerics.computeDecay(1, Tuning.RAMP_HALF_LIFE_SECONDS);
+    peakSlope = Math.max(trend.isDistorted() ? 0 : trend.computeSlope(), decay * peakSlope);
+    peakRate = Math.max(trend.computeRate(), decay * peakRate);
     backlogRecords = demand.backlogRecords();
     backlogGrowth = demand.backlogGrowth();
+    secondsSinceCatchUp = demand.isCatchingUp() ? 0 : secondsSinceCatchUp + 1;
     if (history.rates().size() != searchedHistory.rates().size()
         || history.startTimeMs() != searchedHistory.startTimeMs()) {
       searchedHistory = history;
@@ -46,26 +54,17 @@ public final class Forecaster {
     return trend.hasEnoughSamples();
   }
 
-  /** Returns whether a ramp may be beginning or ending, which the next samples will show. */
-  public boolean isTrendUncertain(double nowSeconds) {
-    return trend.getLatestRate() > (1 + 2 * Tuning.LOAD_TOLERANCE) * trend.computeRate()
-        || (isRising(nowSeconds) && trend.computeSlope() == 0);
-  }
-
-  /** Returns whether the rate is on a ramp. Noise hides a shallow one for seconds at a time. */
-  public boolean isRising(double nowSeconds) {
-    return nowSeconds - lastRampSeconds <= Tuning.TREND_BLOCK_SIZES.getLast();
+  /** Returns whether a rise may be beginning, which the next samples will show. */
+  public boolean mayStartRising() {
+    return trend.getLatestRate() > (1 + 2 * Tuning.LOAD_TOLERANCE) * trend.computeRate();
   }
 
   public @Nullable Double getPatternPeriodSeconds() {
     return pattern == null ? null : pattern.getPeriodSeconds();
   }
 
-  /**
-   * Returns the forecast for workers that help {@code leadSeconds} after their request, and whose
-   * loads have {@code noise}.
-   */
-  public Forecast createForecast(double leadSeconds, double noise) {
+  /** Returns the forecast for workers that help {@code leadSeconds} after their request. */
+  public Forecast createForecast(double leadSeconds) {
     double rate = trend.computeRate();
     double slope = trend.computeSlope();
     double maxRate = Tuning.MAX_GROWTH * rate;
@@ -92,11 +91,23 @@ public final class Forecaster {
                 Map.entry("a ramp", rampRate),
                 Map.entry("a backlog", catchUpRate)),
             Map.Entry.comparingByValue());
-    // A steady rate needs a margin only for the machines, and a falling one creates it by itself.
-    double margin =
-        Numerics.interpolate(
-            Tuning.QUIET_SCALE_IN_MARGIN, Tuning.SCALE_IN_MARGIN, trend.isSteady() ? noise : 1);
-    double scaleInMargin = Math.max(1, margin * trend.computeDeclineFactor());
-    return new Forecast(rate, placementRate, highest.getValue(), scaleInMargin, highest.getKey());
+    if (Math.max(rampRate, patternRate) > (1 + Tuning.LOAD_TOLERANCE) * rate) {
+      secondsSinceRamp = 0;
+    }
+    Forecast.Trend kind = Forecast.Trend.LEVEL;
+    if (secondsSinceCatchUp <= Tuning.TRANSIENT_SECONDS) {
+      kind = Forecast.Trend.CATCHING_UP;
+    } else if (secondsSinceRamp <= Tuning.SCALE_IN_SECONDS) {
+      // Noise hides a shallow ramp for seconds at a time.
+      kind = Forecast.Trend.RISING;
+    }
+    // A rate that has fallen may return as fast as it came. Throttling may hide a ramp that goes
+    // on.
+    double returningRate =
+        Math.min(
+            rate + peakSlope * leadSeconds,
+            trend.isDistorted() ? maxRate : Math.min(maxRate, peakRate));
+    double keptRate = Math.max(highest.getValue(), returningRate);
+    return new Forecast(rate, placementRate, highest.getValue(), keptRate, kind, highest.getKey());
   }
 }

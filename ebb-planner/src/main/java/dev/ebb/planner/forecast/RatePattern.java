@@ -1,8 +1,11 @@
 package dev.ebb.planner.forecast;
 
+import dev.ebb.planner.Numerics;
 import dev.ebb.planner.RateHistory;
 import dev.ebb.planner.Tuning;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A period after which the {@link RateHistory} repeats, such as a day. */
@@ -18,6 +21,8 @@ final class RatePattern {
   /** Returns the period that fits best, or null if the history does not repeat. */
   static @Nullable RatePattern findPattern(RateHistory history) {
     double[] logRates = history.rates().stream().mapToDouble(StrictMath::log1p).toArray();
+    double minDeviation = Math.max(Tuning.PATTERN_MIN_DEVIATION, 2 * estimateNoise(logRates));
+    removeSpikes(logRates);
     RatePattern best = null;
     double bestError = Tuning.PATTERN_MAX_ERROR;
     // The search ends before twice the period, which fits as well as the period.
@@ -31,7 +36,8 @@ final class RatePattern {
       if (shortWindow <= longWindow) {
         double error =
             Math.min(
-                computeError(logRates, lag, shortWindow), computeError(logRates, lag, longWindow));
+                computeError(logRates, lag, shortWindow, minDeviation),
+                computeError(logRates, lag, longWindow, minDeviation));
         if (error < bestError) {
           best = new RatePattern(history, lag);
           bestError = error;
@@ -63,10 +69,31 @@ final class RatePattern {
     return peakRate > startRate && startRate > 0 ? peakRate / startRate : 1;
   }
 
+  /** Returns the median difference between neighbors. Among many lags, some match any noise. */
+  private static double estimateNoise(double[] logRates) {
+    return Numerics.computeMedian(
+        IntStream.range(1, logRates.length)
+            .mapToDouble(index -> Math.abs(logRates[index] - logRates[index - 1]))
+            .filter(Double::isFinite));
+  }
+
+  /** Replaces each value by the median of three, since any two stalls match at their distance. */
+  private static void removeSpikes(double[] logRates) {
+    double[] original = logRates.clone();
+    for (int index = 0; index < original.length && original.length >= 3; index++) {
+      int start = Math.clamp(index - 1, 0, original.length - 3);
+      if (Double.isFinite(original[index])) {
+        logRates[index] =
+            Numerics.computeMedian(
+                Arrays.stream(original, start, start + 3).filter(Double::isFinite));
+      }
+    }
+  }
+
   /**
    * Returns the relative error of predicting the last {@code window} values from {@code lag} ago.
    */
-  private static double computeError(double[] logRates, int lag, int window) {
+  private static double computeError(double[] logRates, int lag, int window, double minDeviation) {
     int start = logRates.length - window;
     // An outage must not outweigh a day.
     double maxDifference = StrictMath.log(Tuning.MAX_GROWTH);
@@ -86,7 +113,7 @@ final class RatePattern {
         deviation += Math.min(Math.abs(logRates[index] - sum / pairCount), maxDifference);
       }
     }
-    return 2 * pairCount > window && deviation > Tuning.PATTERN_MIN_DEVIATION * pairCount
+    return 2 * pairCount > window && deviation > minDeviation * pairCount
         ? error / deviation
         : Double.POSITIVE_INFINITY;
   }

@@ -44,31 +44,6 @@ final class TrendEstimator {
         && samples.getFirst().seconds() - lastThrottledSeconds < Tuning.TREND_BLOCK_SIZES.getLast();
   }
 
-  /** Returns whether the rate has stayed level for as long as a new worker needs to warm up. */
-  boolean isSteady() {
-    int blockSize = Tuning.TREND_BLOCK_SIZES.get(1);
-    int blockCount = (int) Tuning.WARM_UP_SECONDS / blockSize;
-    if (samples.size() < blockCount * blockSize || computeSlope() > 0) {
-      return false;
-    }
-    DoubleSummaryStatistics rates =
-        IntStream.range(0, blockCount)
-            .mapToDouble(index -> summarizeBlock(index, blockSize).rate())
-            .summaryStatistics();
-    double tolerance = Tuning.LOAD_TOLERANCE + Tuning.TREND_SIGNIFICANCE * estimateNoise();
-    return rates.getMax() <= (1 + tolerance) * rates.getMin();
-  }
-
-  /** Returns the factor, at most 1, by which the rate has fallen since the oldest samples. */
-  double computeDeclineFactor() {
-    double oldRate =
-        Numerics.computeMedian(
-            samples.reversed().stream()
-                .limit(Tuning.TREND_BLOCK_SIZES.getLast())
-                .mapToDouble(Sample::rate));
-    return Math.min(1, (computeRate() + 1) / (oldRate + 1));
-  }
-
   /** Returns the present rate, without the gap and the burst that a stall makes. */
   double computeRate() {
     double slope = computeSlope();
@@ -92,7 +67,38 @@ final class TrendEstimator {
         slope = correctSlope(slope, blockSize, noise);
       }
     }
-    return slope;
+    return isDistorted() ? slope : Math.max(slope, computeLatestSlope(slope, noise));
+  }
+
+  /**
+   * Returns the slope of the latest samples if each rose significantly faster than {@code
+   * knownSlope}, or else 0. That shows a steep ramp in half the time that the blocks need.
+   */
+  private double computeLatestSlope(double knownSlope, double noise) {
+    if (samples.size() <= Tuning.STEEP_RISE_COUNT) {
+      return 0;
+    }
+    DoubleSummaryStatistics slopes =
+        IntStream.range(0, Tuning.STEEP_RISE_COUNT)
+            .mapToDouble(
+                index ->
+                    (samples.get(index).rate() - samples.get(index + 1).rate())
+                        / (samples.get(index).seconds() - samples.get(index + 1).seconds()))
+            .summaryStatistics();
+    // A return to an earlier rate, as after an overload, is no ramp.
+    double earlierRate =
+        Numerics.computeMedian(
+            samples.stream().limit(Tuning.TREND_BLOCK_SIZES.getLast()).mapToDouble(Sample::rate));
+    if (samples.get(Tuning.STEEP_RISE_COUNT).rate()
+        < (1 - Tuning.TREND_SIGNIFICANCE * noise) * earlierRate) {
+      return 0;
+    }
+    double excess = slopes.getMin() - knownSlope;
+    return excess > noise * getLatestRate()
+            && slopes.getAverage() - knownSlope
+                > Tuning.TREND_SIGNIFICANCE / 2 * noise * getLatestRate()
+        ? Math.min(slopes.getAverage(), 2 * slopes.getMin())
+        : 0;
   }
 
   private double correctSlope(double slope, int blockSize, double noise) {
@@ -107,7 +113,9 @@ final class TrendEstimator {
     double firstRise = middle.rate() - first.rate();
     // A return to an earlier rate, as after an overload, is no ramp.
     double earlierRate = blocks.stream().skip(1).mapToDouble(Sample::rate).max().orElseThrow();
-    double minSlope = Math.min(firstRise, last.rate() - earlierRate) / seconds;
+    double latestRate =
+        Math.min(last.rate(), summarizeBlock(0, Tuning.TREND_BLOCK_SIZES.getFirst()).rate());
+    double minSlope = Math.min(firstRise, latestRate - earlierRate) / seconds;
     double maxSlope = Math.max(firstRise, last.rate() - middle.rate()) / seconds;
     double error =
         Tuning.TREND_SIGNIFICANCE * noise * middle.rate() / Math.sqrt(blockSize) / seconds;

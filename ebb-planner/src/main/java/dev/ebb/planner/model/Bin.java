@@ -1,10 +1,10 @@
 package dev.ebb.planner.model;
 
-import dev.ebb.planner.Numerics;
 import dev.ebb.planner.Tuning;
-import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /** The tasks of one worker in a {@link Placement}, with their totals. */
@@ -18,11 +18,11 @@ public final class Bin {
   int cachedLinkCount = -1;
 
   private final Machine machine;
-  private final List<TaskProfile> tasks = new ArrayList<>();
+  private final Map<Integer, TaskProfile> tasksByIndex = new LinkedHashMap<>();
   private final int[] taskCounts;
   private final double[] chainWork;
-  private long stateBytes;
-
+  private long liveBytes;
+  private long indexBytes;
   private double headroom;
 
   Bin(Machine machine, int chainCount) {
@@ -38,15 +38,15 @@ public final class Bin {
 
   /** Returns a copy, so that the caller may move tasks while it iterates. */
   public List<TaskProfile> listTasks() {
-    return List.copyOf(tasks);
+    return List.copyOf(tasksByIndex.values());
   }
 
   public boolean isEmpty() {
-    return tasks.isEmpty();
+    return tasksByIndex.isEmpty();
   }
 
   public int countTasks() {
-    return tasks.size();
+    return tasksByIndex.size();
   }
 
   public int countTasks(int chain) {
@@ -73,29 +73,39 @@ public final class Bin {
     return headroom;
   }
 
-  /** Returns the part of the disk that the tasks' state fills. */
   public double getDiskUse() {
-    return Numerics.divideOrZero((double) stateBytes, (double) machine.diskBytes());
+    return machine.computeDiskUse(liveBytes);
+  }
+
+  public double getMemoryUse() {
+    return machine.computeMemoryUse(indexBytes);
+  }
+
+  public double getStorageUse() {
+    return machine.computeStorageUse(liveBytes, indexBytes);
   }
 
   public boolean hasSpaceFor(TaskProfile task) {
-    return stateBytes + task.stateBytes() <= Tuning.TARGET_DISK_USE * machine.diskBytes();
+    return machine.computeStorageUse(
+            liveBytes + task.footprint().liveBytes(), indexBytes + task.footprint().indexBytes())
+        <= Tuning.TARGET_STORAGE_USE;
   }
 
   void addTask(TaskProfile task, LoadModel model) {
-    tasks.add(task);
+    tasksByIndex.put(task.index(), task);
     adjustTotals(task, model, 1);
   }
 
   void removeTask(TaskProfile task, LoadModel model) {
-    tasks.remove(task);
+    tasksByIndex.remove(task.index());
     adjustTotals(task, model, -1);
   }
 
   private void adjustTotals(TaskProfile task, LoadModel model, int sign) {
     shares[task.getChain()] += sign * task.share();
     taskCounts[task.getChain()] += sign;
-    stateBytes += sign * task.stateBytes();
+    liveBytes += sign * task.footprint().liveBytes();
+    indexBytes += sign * task.footprint().indexBytes();
     chainWork[task.getChain()] += sign * model.computeWork(task);
     headroom += sign * model.computeHeadroom(task);
     cachedLoad = Double.NaN;

@@ -232,10 +232,11 @@ public final class Placement {
     return largestWork > (1 - Tuning.LOAD_TOLERANCE) * totalWork && 2 * largestWork > bin.getWork();
   }
 
-  /** Until records cause most of the tasks' work, it does not show how to divide the workers. */
+  /** Until records cause some load or most work, they do not show how to divide the workers. */
   public boolean isWorkKnown() {
-    return 2 * tasks.stream().mapToDouble(model::computeRecordWork).sum()
-        > tasks.stream().mapToDouble(model::computeWork).sum();
+    double recordWork = tasks.stream().mapToDouble(model::computeRecordWork).sum();
+    return recordWork > Tuning.LOAD_TOLERANCE * bins.size()
+        || 2 * recordWork > tasks.stream().mapToDouble(model::computeWork).sum();
   }
 
   /** Counts the pairs of a chain and a bin beyond those of chains that share only boundaries. */
@@ -247,7 +248,7 @@ public final class Placement {
     return tasks.stream().mapToDouble(model::computeRecordWork).reduce(0, Math::max);
   }
 
-  private double sumSpeeds() {
+  public double sumSpeeds() {
     return bins.stream().mapToDouble(bin -> bin.getMachine().speed()).sum();
   }
 

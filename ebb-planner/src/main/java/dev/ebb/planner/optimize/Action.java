@@ -7,6 +7,8 @@ public enum Action {
   SCALE_OUT,
   SCALE_IN,
   UNDO_SCALE_IN,
+  /** Adds workers for a burst that is expected to recur. */
+  AWAIT_BURST,
   /** Adds a worker, so that a later scale-in releases a slow one. */
   SWAP
 }

@@ -45,7 +45,8 @@ final class Balancer {
             .toList();
     int unchangedCount = 0;
     for (Bin bin : busiestFirst) {
-      if (unchangedCount < Tuning.SEARCH_SAMPLE_SIZE || bin.getDiskUse() > Tuning.TARGET_DISK_USE) {
+      if (unchangedCount < Tuning.SEARCH_SAMPLE_SIZE
+          || bin.getStorageUse() > Tuning.TARGET_STORAGE_USE) {
         int taskCount = bin.countTasks();
         unloadBin(bin);
         unchangedCount = bin.countTasks() == taskCount ? unchangedCount + 1 : 0;
@@ -99,7 +100,7 @@ final class Balancer {
         && target.hasSpaceFor(task)
         && ((gain > price && gap > Tuning.LOAD_TOLERANCE)
             || mayRemoveLinks
-            || source.getDiskUse() > Tuning.TARGET_DISK_USE);
+            || source.getStorageUse() > Tuning.TARGET_STORAGE_USE);
   }
 
   private double priceWork(Bin bin, double work) {

@@ -10,7 +10,7 @@ public record Candidate(Action action, Placement before, Placement after) {
     double saving = Objective.sumRisks(before) - Objective.sumRisks(after);
     return switch (action) {
       case REBALANCE -> saving;
-      case SCALE_OUT, SCALE_IN, UNDO_SCALE_IN ->
+      case SCALE_OUT, SCALE_IN, UNDO_SCALE_IN, AWAIT_BURST ->
           Objective.computeCost(before) - Objective.computeCost(after);
       case SWAP -> (sumLoads(before) - sumLoads(after)) / after.getModel().getTargetLoad();
       case REPACK ->

@@ -2,7 +2,6 @@ package dev.ebb.planner.optimize;
 
 import dev.ebb.planner.Tuning;
 import dev.ebb.planner.model.Bin;
-import dev.ebb.planner.model.LoadModel;
 import dev.ebb.planner.model.Placement;
 import dev.ebb.planner.model.TaskProfile;
 import java.util.List;
@@ -18,10 +17,13 @@ public final class Objective {
 
   /** Returns the part of {@link #sumRisks} that further workers could remove. */
   static double sumAvoidableRisks(Placement placement) {
-    return placement.getBins().stream()
-        .mapToDouble(bin -> Math.max(predictDivisibleLoad(placement, bin), getPricedDiskUse(bin)))
-        .map(use -> priceLoad(placement, use))
-        .sum();
+    double weight = Math.max(1, (double) Tuning.MIN_PRICED_WORKERS / placement.countBins());
+    return weight
+        * placement.getBins().stream()
+            .mapToDouble(
+                bin -> Math.max(predictDivisibleLoad(placement, bin), getPricedStorageUse(bin)))
+            .map(use -> priceLoad(placement, use))
+            .sum();
   }
 
   static boolean hasOverloadedBin(Placement placement) {
@@ -41,7 +43,7 @@ public final class Objective {
     return sumRisks(placement, placement.getBins());
   }
 
-  /** Returns the price per second of the risk that {@code bins} are late or run out of disk. */
+  /** Returns the price per second of the risk that {@code bins} are late or run out of storage. */
   static double sumRisks(Placement placement, List<Bin> bins) {
     double risk = 0;
     for (Bin bin : bins) {
@@ -51,12 +53,12 @@ public final class Objective {
   }
 
   static double computeUse(Placement placement, Bin bin) {
-    return Math.max(placement.predictPlanningLoad(bin), getPricedDiskUse(bin));
+    return Math.max(placement.predictPlanningLoad(bin), getPricedStorageUse(bin));
   }
 
-  /** A disk that is fuller than its target is priced like a CPU that is as busy. */
-  private static double getPricedDiskUse(Bin bin) {
-    return bin.getDiskUse() > Tuning.TARGET_DISK_USE ? bin.getDiskUse() : 0;
+  /** A disk or a memory that is fuller than its target is priced like a CPU that is as busy. */
+  private static double getPricedStorageUse(Bin bin) {
+    return bin.getStorageUse() > Tuning.TARGET_STORAGE_USE ? bin.getStorageUse() : 0;
   }
 
   /** One task fills at most one worker, however far it exceeds the target load. */
@@ -71,23 +73,21 @@ public final class Objective {
     return placement.getTasks().stream().mapToDouble(task -> priceMove(placement, task)).sum();
   }
 
-  /** Returns the price of getting {@code task} to its bin: its pause, its copy and its warm-up. */
+  /** Returns the price of getting {@code task} to its bin: its pause, and the load of its copy. */
   static double priceMove(Placement placement, TaskProfile task) {
     Bin bin = placement.findBin(task);
     if (bin == null || task.isLocatedOn(bin)) {
       return 0;
     }
+    if (task.hasStandbyOn(bin)) {
+      return Tuning.MOVE_PRICE;
+    }
     double load = placement.predictPlanningLoad(bin);
-    double warmUpLoad = predictWarmUpLoad(placement.getModel(), task, bin);
+    double copyLoad =
+        Tuning.MOVE_OVERHEAD * placement.getModel().computeWork(task) / bin.getMachine().speed();
     return Tuning.MOVE_PRICE
         + Tuning.MOVE_SECONDS
-            * (warmUpLoad + priceLoad(placement, load + warmUpLoad) - priceLoad(placement, load));
-  }
-
-  /** Returns the extra load that {@code task} causes just after it has moved to {@code bin}. */
-  public static double predictWarmUpLoad(LoadModel model, TaskProfile task, Bin bin) {
-    return (Tuning.MOVE_LOAD + Tuning.MOVE_OVERHEAD * model.computeWork(task))
-        / bin.getMachine().speed();
+            * (copyLoad + priceLoad(placement, load + copyLoad) - priceLoad(placement, load));
   }
 
   /**

@@ -4,6 +4,7 @@ import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.planner.ClusterSnapshot;
 import dev.ebb.planner.WorkerSlot;
+import dev.ebb.planner.forecast.BurstForecaster;
 import dev.ebb.planner.forecast.Forecast;
 import dev.ebb.planner.model.Bin;
 import dev.ebb.planner.model.Placement;
@@ -12,7 +13,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the intended worker count and placement, and changes them when a candidate pays. */
@@ -21,7 +21,7 @@ public final class Optimizer {
    * The input of one round.
    *
    * @param present the running workers, with each task at its location
-   * @param isScaleInDeferred whether a scale-in that is due must wait for a later round
+   * @param isCompiling whether the measured costs will still fall
    * @param isOverloaded whether work that can be divided saturates a worker
    * @param leadSeconds the time from requesting a worker until it helps
    * @param elapsedSeconds the time that the round's new measurements cover. With 0, only what must
@@ -30,14 +30,21 @@ public final class Optimizer {
   public record Problem(
       Placement present,
       Forecast forecast,
+      BurstForecaster.Outlook bursts,
       ClusterSnapshot snapshot,
       int minCount,
       int maxCount,
       boolean mayScaleIn,
-      boolean isScaleInDeferred,
+      boolean isCompiling,
       boolean isOverloaded,
       double leadSeconds,
-      double elapsedSeconds) {}
+      double elapsedSeconds) {
+    /** Returns whether a worker that an earlier round has released still has tasks. */
+    boolean isDraining() {
+      return snapshot.workers().stream()
+          .anyMatch(slot -> slot.isDraining() && snapshot.placement().containsValue(slot.node()));
+    }
+  }
 
   /**
    * The outcome of one round.
@@ -49,15 +56,12 @@ public final class Optimizer {
 
   private record Move(NodeId source, NodeId target) {}
 
-  // Separate, since a count that the provisioner cannot deliver must not keep tasks from moving.
   private final RegretLedger placementLedger = new RegretLedger();
-  private final RegretLedger countLedger = new RegretLedger();
+  private final CountController countController = new CountController();
 
   /** The moves that are intended and have not started. */
   private final Map<TaskId, Move> pendingMoves = new HashMap<>();
 
-  private final CostChangeDetector costChange = new CostChangeDetector();
-  private final ScaleInGuard scaleInGuard = new ScaleInGuard();
   private boolean hasMeasurements;
   private int workerCount;
 
@@ -77,17 +81,16 @@ public final class Optimizer {
     Candidate scaling = null;
     if (problem.elapsedSeconds() > 0) {
       hasMeasurements = true;
-      costChange.addSample(problem.present(), problem.elapsedSeconds());
       // The forecast takes seconds to show that the traffic has ended.
       boolean hasRateDropped =
           2 * problem.present().getModel().getRate() < problem.forecast().currentRate();
-      if (!hasRateDropped && !costChange.isChanging()) {
+      if (!hasRateDropped && (!problem.isCompiling() || Objective.hasOverloadedBin(placement))) {
         placement = improvePlacement(placement, problem);
       }
-      scaling = selectScaling(located, placement, problem).orElse(null);
+      scaling =
+          countController.selectScaling(problem, workerCount, located, placement).orElse(null);
     }
     if (scaling != null) {
-      scaleInGuard.recordScaling(scaling);
       workerCount = scaling.after().countBins() + (scaling.action() == Action.SWAP ? 1 : 0);
       if (workerCount < placement.countBins()) {
         placement = scaling.after().copyWithModel(placement.getModel());
@@ -138,6 +141,16 @@ public final class Optimizer {
   }
 
   private Placement improvePlacement(Placement intended, Problem problem) {
+    // Saturated workers do not show how a burst's work is divided, so it is taken to be even.
+    if (problem.bursts().keptCount() > 0) {
+      Placement even = intended.copy();
+      EvenSpread.spreadAllTasks(even);
+      if (problem.bursts().isInProgress()) {
+        return intended;
+      } else if (!Objective.hasOverloadedBin(even) && !problem.isOverloaded()) {
+        return even;
+      }
+    }
     Placement placement = intended.copyNearTarget();
     Placement rebalanced = Candidates.rebalanceWorkers(placement);
     var candidates = new ArrayList<Candidate>();
@@ -149,51 +162,9 @@ public final class Optimizer {
       candidates.add(new Candidate(Action.REPACK, rebalanced, packed));
     }
     return placementLedger
-        .selectCandidate(candidates, _ -> false, problem.elapsedSeconds(), problem.leadSeconds())
+        .selectCandidate(candidates, problem.elapsedSeconds(), problem.leadSeconds())
         .map(candidate -> candidate.after().copyWithModel(intended.getModel()))
         .orElse(intended);
-  }
-
-  private Optional<Candidate> selectScaling(
-      Placement located, Placement intended, Problem problem) {
-    double rate = problem.forecast().sizingRate();
-    int minCount =
-        Math.clamp(scaleInGuard.updateMinCount(problem), problem.minCount(), problem.maxCount());
-    if (workerCount < minCount) {
-      Placement sized = located.copyAtRate(rate);
-      return Optional.of(
-          new Candidate(
-              Action.UNDO_SCALE_IN,
-              Candidates.packWorkers(sized, workerCount),
-              Candidates.packWorkers(sized, minCount)));
-    }
-    boolean isSettled = workerCount == located.countBins();
-    var candidates = new ArrayList<Candidate>();
-    // A further worker costs 1, and saves at most the present risk.
-    if (workerCount < problem.maxCount()
-        && Objective.sumAvoidableRisks(intended.copyAtRate(rate)) > 1) {
-      candidates.add(createScaling(Action.SCALE_OUT, located.copyAtRate(rate), problem.maxCount()));
-    }
-    if (workerCount > minCount && problem.mayScaleIn()) {
-      Placement busier =
-          located.copyWithModel(
-              located.getModel().withRate(rate).scaleDemand(problem.forecast().scaleInMargin()));
-      candidates.add(createScaling(Action.SCALE_IN, busier, minCount));
-    }
-    if (workerCount < problem.maxCount() && problem.mayScaleIn() && isSettled) {
-      Candidates.swapSlowWorker(intended)
-          .ifPresent(swapped -> candidates.add(new Candidate(Action.SWAP, intended, swapped)));
-    }
-    return countLedger.selectCandidate(
-        candidates,
-        action -> action == Action.SCALE_IN && problem.isScaleInDeferred(),
-        problem.elapsedSeconds(),
-        problem.leadSeconds());
-  }
-
-  private Candidate createScaling(Action action, Placement located, int limitCount) {
-    Placement packed = Candidates.packWorkers(located, workerCount);
-    return new Candidate(action, packed, Candidates.searchCount(located, packed, limitCount));
   }
 
   private void recordPendingMoves(Placement placement) {

@@ -26,7 +26,7 @@ final class Packing {
   private final Placement placement;
   private final LoadModel model;
   private final double loadLimit;
-  private final double diskUseLimit;
+  private final double storageUseLimit;
 
   /** Exact for the chains that have been added, and estimated for those upstream. */
   private final int[] hostCounts;
@@ -40,7 +40,7 @@ final class Packing {
     LoadModel present = placement.getModel();
     model = present.withRate(present.getRate() / Math.min(1, utilization));
     loadLimit = model.getTargetLoad() * Math.max(1, utilization);
-    diskUseLimit = Tuning.TARGET_DISK_USE * Math.max(1, utilization);
+    storageUseLimit = Tuning.TARGET_STORAGE_USE * Math.max(1, utilization);
     hostCounts = model.estimateHostCounts(placement.countBins());
   }
 
@@ -54,6 +54,12 @@ final class Packing {
         displacedTasks.add(task);
       }
     }
+    // A move to the standby copies no state. Only a host of the chain takes a task for that reason.
+    displacedTasks.removeIf(
+        task -> {
+          Host holder = candidates.get(placement.findBin(task.standby()));
+          return holder != null && !holder.tasks.isEmpty() && holder.tryAddTask(task);
+        });
     // Once the displaced tasks are placed, the first hosts take those of the last ones.
     var donors = new ArrayDeque<>(candidates.values());
     donors.removeIf(host -> host.tasks.isEmpty());
@@ -92,7 +98,7 @@ final class Packing {
         .ifPresent(host -> candidates.put(host.bin, host));
     for (Bin bin : chain.bins()) {
       if (!lastHostsByBin.containsKey(bin)) {
-        candidates.put(bin, new Host(bin, chain.number(), new BitSet(), 0, 0));
+        candidates.put(bin, new Host(bin, chain.number(), new BitSet(), 0, 0, 0));
       }
     }
     return candidates;
@@ -105,12 +111,20 @@ final class Packing {
     private final List<TaskProfile> tasks = new ArrayList<>();
     private final double fixedLoad;
     private double taskLoad;
-    private long stateBytes;
+    private long liveBytes;
+    private long indexBytes;
 
-    Host(Bin bin, int chain, BitSet earlierChains, double taskLoad, long stateBytes) {
+    Host(
+        Bin bin,
+        int chain,
+        BitSet earlierChains,
+        double taskLoad,
+        long liveBytes,
+        long indexBytes) {
       this.bin = bin;
       this.taskLoad = taskLoad;
-      this.stateBytes = stateBytes;
+      this.liveBytes = liveBytes;
+      this.indexBytes = indexBytes;
       chains.or(earlierChains);
       chains.set(chain);
       // A small remainder of a bin is not worth compiling another chain.
@@ -123,7 +137,7 @@ final class Packing {
     }
 
     Host shareBin(int nextChain) {
-      return new Host(bin, nextChain, chains, taskLoad, stateBytes);
+      return new Host(bin, nextChain, chains, taskLoad, liveBytes, indexBytes);
     }
 
     /** An empty bin accepts any task, so that a hot one does not raise the limit of the others. */
@@ -133,11 +147,14 @@ final class Packing {
       boolean isAccepted =
           (tasks.isEmpty() && chains.cardinality() == 1)
               || (fixedLoad + taskLoad + computeLoad(task) <= maxLoad
-                  && stateBytes + task.stateBytes() <= diskUseLimit * bin.getMachine().diskBytes());
+                  && bin.getMachine()
+                          .computeStorageUse(
+                              liveBytes + task.footprint().liveBytes(),
+                              indexBytes + task.footprint().indexBytes())
+                      <= storageUseLimit);
       if (isAccepted) {
         tasks.add(task);
-        taskLoad += computeLoad(task);
-        stateBytes += task.stateBytes();
+        adjustTotals(task, 1);
       }
       return isAccepted;
     }
@@ -154,9 +171,14 @@ final class Packing {
     List<TaskProfile> removeTasks() {
       List<TaskProfile> removed = List.copyOf(tasks);
       tasks.clear();
-      taskLoad -= removed.stream().mapToDouble(this::computeLoad).sum();
-      stateBytes -= removed.stream().mapToLong(TaskProfile::stateBytes).sum();
+      removed.forEach(task -> adjustTotals(task, -1));
       return removed;
+    }
+
+    private void adjustTotals(TaskProfile task, int sign) {
+      taskLoad += sign * computeLoad(task);
+      liveBytes += sign * task.footprint().liveBytes();
+      indexBytes += sign * task.footprint().indexBytes();
     }
 
     private double computeLoad(TaskProfile task) {

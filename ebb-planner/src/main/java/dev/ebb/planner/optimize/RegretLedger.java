@@ -5,7 +5,6 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Predicate;
 
 /**
  * Decides when an action is worth its price, as in the ski-rental problem: how long a saving will
@@ -16,15 +15,9 @@ final class RegretLedger {
   /** What each action would have saved since it last saved nothing, in worker-seconds. */
   private final Map<Action, Double> regrets = new EnumMap<>(Action.class);
 
-  /**
-   * Books the last {@code elapsedSeconds}, and returns the candidate that is most overdue and not
-   * deferred.
-   */
+  /** Books the last {@code elapsedSeconds}, and returns the candidate that is most overdue. */
   Optional<Candidate> selectCandidate(
-      List<Candidate> candidates,
-      Predicate<Action> isDeferred,
-      double elapsedSeconds,
-      double leadSeconds) {
+      List<Candidate> candidates, double elapsedSeconds, double leadSeconds) {
     regrets.keySet().retainAll(candidates.stream().map(Candidate::action).toList());
     Candidate best = null;
     double bestMargin = 0;
@@ -36,7 +29,7 @@ final class RegretLedger {
       }
       double regret = regrets.merge(candidate.action(), saving * elapsedSeconds, Double::sum);
       double margin = regret - Tuning.REGRET_FRACTION * candidate.computePrice(leadSeconds);
-      if (margin > bestMargin && !isDeferred.test(candidate.action())) {
+      if (margin > bestMargin) {
         best = candidate;
         bestMargin = margin;
       }

@@ -1,5 +1,6 @@
 package dev.ebb.planner.optimize;
 
+import dev.ebb.planner.Numerics;
 import dev.ebb.planner.Tuning;
 import dev.ebb.planner.model.LoadModel;
 
@@ -14,49 +15,44 @@ final class ScaleInGuard {
   private int countAfter;
   private double secondsSinceRelease;
 
-  private int minCount;
+  /** The count that {@link #failedWork} needs, until {@link #remainingSeconds} have passed. */
+  private int neededCount;
 
-  /** The demand at which the scale-in failed, in cores. */
   private double failedWork;
+  private double remainingSeconds;
 
-  private double stableSeconds;
-  private double lowDemandSeconds;
-
-  void recordScaling(Candidate scaling) {
-    if (scaling.action() == Action.SCALE_IN) {
-      countBefore = scaling.before().countBins();
-      countAfter = scaling.after().countBins();
-      secondsSinceRelease = 0;
-    }
+  void recordScaleIn(Candidate scaleIn) {
+    countBefore = scaleIn.before().countBins();
+    countAfter = scaleIn.after().countBins();
+    secondsSinceRelease = 0;
   }
 
-  /** Adds the round {@code problem}, and returns the fewest workers that the plan may have. */
-  int updateMinCount(Optimizer.Problem problem) {
+  /** Adds the round {@code problem}, and returns the count to return to now, or 0. */
+  int addRound(Optimizer.Problem problem) {
     int runningCount = problem.snapshot().workers().size();
     if (runningCount == problem.snapshot().listActiveWorkers().size()) {
       secondsSinceRelease += problem.elapsedSeconds();
     }
-    double work = computeWork(problem);
-    if (problem.isOverloaded() && countBefore > 0 && secondsSinceRelease < Tuning.WARM_UP_SECONDS) {
-      minCount = Math.ceilDiv(countBefore + countAfter, 2);
-      // The workers that still drain are warm, and help at once.
-      int restoredCount = Math.clamp(runningCount, minCount, countBefore);
-      countBefore = 0;
-      failedWork = work;
-      lowDemandSeconds = 0;
-      stableSeconds = 0;
-      return restoredCount;
+    remainingSeconds -= problem.elapsedSeconds();
+    if (!problem.isOverloaded()
+        || problem.bursts().isInProgress()
+        || countBefore == 0
+        || secondsSinceRelease >= Tuning.WARM_UP_SECONDS) {
+      return 0;
     }
-    boolean hasDemandFallen = problem.mayScaleIn() && Tuning.SCALE_IN_MARGIN * work < failedWork;
-    boolean isBurst = !hasDemandFallen && lowDemandSeconds > Tuning.TRANSIENT_SECONDS;
-    stableSeconds =
-        isBurst || problem.isOverloaded() ? 0 : stableSeconds + problem.elapsedSeconds();
-    lowDemandSeconds = hasDemandFallen ? lowDemandSeconds + problem.elapsedSeconds() : 0;
-    // A shorter fall may be the gap between two bursts.
-    if (lowDemandSeconds > problem.leadSeconds() || stableSeconds > Tuning.SCALE_IN_RETRY_SECONDS) {
-      minCount = 0;
-    }
-    return minCount;
+    neededCount = Math.ceilDiv(countBefore + countAfter, 2);
+    failedWork = computeWork(problem);
+    remainingSeconds = Tuning.SCALE_IN_RETRY_SECONDS;
+    // The workers that still drain are warm, and help at once.
+    int restoredCount = Math.clamp(runningCount, neededCount, countBefore);
+    countBefore = 0;
+    return restoredCount;
+  }
+
+  /** Returns the fewest workers that a scale-in may leave. It falls with the demand. */
+  int computeMinCount(Optimizer.Problem problem) {
+    double fraction = Math.min(1, Numerics.divideOrZero(computeWork(problem), failedWork));
+    return remainingSeconds > 0 ? (int) Math.ceil(neededCount * fraction) : 0;
   }
 
   private static double computeWork(Optimizer.Problem problem) {

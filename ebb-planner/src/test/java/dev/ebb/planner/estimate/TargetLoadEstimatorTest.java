@@ -17,9 +17,12 @@ class TargetLoadEstimatorTest {
 
   private final TargetLoadEstimator estimator = new TargetLoadEstimator();
 
-  /** The other waits leave 180 ms, of which the queue may take half. */
+  /**
+   * The other waits leave 180 ms, of which the queue may take 129 ms. A batch explains up to 100 ms
+   * at full load.
+   */
   @ParameterizedTest
-  @CsvSource({"5, 0.8", "30, 0.75", "40, 0.69", "500, 0.65"})
+  @CsvSource({"5, 0.8", "43, 0.75", "55, 0.7", "500, 0.65"})
   void findsTheLoadAtWhichTheQueueTakesItsPartOfTheLimit(
       double waitAtHalfLoadMs, double expectedLoad) {
     for (int window = 0; window < 300; window++) {
@@ -45,29 +48,29 @@ class TargetLoadEstimatorTest {
   @CsvSource({"0.45, 19, 40", "0.68, 16, 70"})
   void raisesTheTargetIfRecordsWaitMainlyForTheirBatch(
       double load, long executionMs, long queueMs) {
-    addBatchWindows(load, executionMs, queueMs, 0);
+    addBatchWindows(load, executionMs, queueMs);
 
     assertThat(estimator.getTargetLoad()).isGreaterThan(0.75);
   }
 
   @ParameterizedTest
-  @CsvSource({"0.45, 90, 0", "0.7, 130, 0", "0.65, 85, 1"})
-  void lowersTheTargetForALongerQueueOrUnderNoise(double load, long queueMs, double noise) {
+  @CsvSource({"0.45, 90", "0.7, 130"})
+  void lowersTheTargetForALongerQueue(double load, long queueMs) {
     double initialLoad = estimator.getTargetLoad();
 
-    addBatchWindows(load, 19, queueMs, noise);
+    addBatchWindows(load, 19, queueMs);
 
     assertThat(estimator.getTargetLoad()).isLessThan(initialLoad);
   }
 
-  private void addBatchWindows(double load, long executionMs, long queueMs, double noise) {
+  private void addBatchWindows(double load, long executionMs, long queueMs) {
     var spans =
         List.of(
             new Trace.Span(WaitKind.PRODUCER, NODE, NODE, 100),
             new Trace.Span(WaitKind.EXECUTION, NODE, NODE, executionMs),
             new Trace.Span(WaitKind.QUEUE, NODE, NODE, queueMs));
     for (int window = 0; window < 6; window++) {
-      addWindow(load, spans, noise);
+      addWindow(load, spans);
     }
   }
 
@@ -76,16 +79,12 @@ class TargetLoadEstimatorTest {
         List.of(
             new Trace.Span(WaitKind.FLUSH, NODE, NODE, 120),
             new Trace.Span(kind, NODE, NODE, waitMs));
-    addWindow(load, spans, 1);
+    addWindow(load, spans);
   }
 
-  private void addWindow(double load, List<Trace.Span> spans, double noise) {
+  private void addWindow(double load, List<Trace.Span> spans) {
     estimator.addTrace(
-        new Trace(1, 0, spans),
-        Map.of(NODE, load),
-        noise,
-        Duration.ofMillis(100),
-        Duration.ofMillis(300));
-    estimator.advanceTime(10, noise);
+        new Trace(1, 0, spans), Map.of(NODE, load), Duration.ofMillis(100), Duration.ofMillis(300));
+    estimator.advanceTime(10);
   }
 }

@@ -50,6 +50,14 @@ class ForecasterTest {
     }
   }
 
+  @Test
+  void detectsASteepRampWithinFiveSeconds() {
+    List<Forecast> forecasts =
+        listForecasts(66, 0.01, second -> 1_000 + 100.0 * Math.max(0, second - 60));
+
+    assertThat(forecasts.getLast().sizingRate()).isGreaterThan(3_000);
+  }
+
   /** The ramp ends after 23 s, and stays within the longest blocks for another 45 s. */
   @Test
   void takesNoiseAfterARampForNoRamp() {
@@ -69,8 +77,9 @@ class ForecasterTest {
     var forecasts = new ArrayList<Forecast>();
     for (int second = 0; second < seconds; second++) {
       double sample = rate.applyAsDouble(second) * (1 + noise * random.nextGaussian());
-      forecaster.addSample(second, new Demand(sample, 0, 0, false, false), RateHistory.EMPTY);
-      forecasts.add(forecaster.createForecast(LEAD_SECONDS, 1));
+      forecaster.addSample(
+          second, new Demand(sample, 0, 0, false, false, false), RateHistory.EMPTY);
+      forecasts.add(forecaster.createForecast(LEAD_SECONDS));
     }
     return forecasts;
   }

@@ -10,6 +10,7 @@ import java.util.Random;
 import java.util.function.IntToDoubleFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The history of the rate, and the period found in it. */
@@ -46,6 +47,21 @@ class RatePatternTest {
             RatePattern.findPattern(
                 createHistory(900, second -> second / 20 == 20 ? 9_000 : 1_000)))
         .isNull();
+  }
+
+  /** A low rate is noisy, and a stall lowers one value. */
+  @ParameterizedTest
+  @CsvSource({"0.2, 0", "0.01, 0.01"})
+  void findsNoPatternInAConstantLoad(double noise, double stallProbability) {
+    var random = new Random(1);
+    RateHistory history = RateHistory.EMPTY;
+    for (int index = 0; index < 600; index++) {
+      double rate =
+          random.nextDouble() < stallProbability ? 10 : 100 * (1 + noise * random.nextGaussian());
+      history = history.addRate(START_MS + 5_000L * index, rate);
+
+      assertThat(RatePattern.findPattern(history)).as("%d values", index).isNull();
+    }
   }
 
   @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.Relays;
 import dev.ebb.cluster.TaskId;
+import dev.ebb.cluster.control.StateFootprint;
 import dev.ebb.cluster.metadata.Deployment;
 import dev.ebb.planner.CostModel;
 import dev.ebb.planner.model.ChainProfile;
@@ -92,12 +93,14 @@ class CandidatesTest {
                         new TaskId(index / SHARD_COUNT, index % SHARD_COUNT),
                         index,
                         1.0 / SHARD_COUNT,
-                        0,
-                        new NodeId(index % workerCount)))
+                        new StateFootprint(0, 0),
+                        new NodeId(index % workerCount),
+                        null))
             .toList();
     List<Machine> machines =
         IntStream.range(0, workerCount)
-            .mapToObj(id -> new Machine(new NodeId(id), 1, 1, 0, 1 << 30, true))
+            .mapToObj(
+                id -> new Machine(new NodeId(id), 1, 1, 0, new StateFootprint(1 << 30, 0), true))
             .toList();
     return new Placement(model, tasks, machines, TaskProfile::location);
   }

@@ -36,7 +36,7 @@ final class ExactSolver {
     for (Bin bin : placement.getBins()) {
       placement.assignTask(task, bin);
       boolean isSolved =
-          bin.getDiskUse() <= Tuning.TARGET_DISK_USE
+          bin.getDiskUse() <= Tuning.TARGET_STORAGE_USE
               && computeLowerBound(bin) <= loadLimit
               && canAssignFrom(taskIndex + 1);
       placement.unassignTask(task);

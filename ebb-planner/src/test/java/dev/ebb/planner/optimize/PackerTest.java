@@ -3,6 +3,7 @@ package dev.ebb.planner.optimize;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ebb.cluster.TaskId;
+import dev.ebb.cluster.control.StateFootprint;
 import dev.ebb.cluster.metadata.Deployment;
 import dev.ebb.planner.CostModel;
 import dev.ebb.planner.Tuning;
@@ -57,13 +58,13 @@ class PackerTest {
     Placement packed = Candidates.packWorkers(emptyPlacement, emptyPlacement.countBins());
     return packed.listUnassignedTasks().isEmpty()
         && packed.predictPeakLoad() <= TARGET_LOAD
-        && packed.getBins().stream().allMatch(bin -> bin.getDiskUse() <= Tuning.TARGET_DISK_USE);
+        && packed.getBins().stream().allMatch(bin -> bin.getDiskUse() <= Tuning.TARGET_STORAGE_USE);
   }
 
   private static OptionalInt findFewestWorkers(Placement problem, Predicate<Placement> isSolved) {
     Placement placement = problem.copy();
     while (placement.countBins() < TASK_COUNT) {
-      placement.addBin(new Machine(null, 1, 1, 0, DISK_BYTES, true));
+      placement.addBin(new Machine(null, 1, 1, 0, new StateFootprint(DISK_BYTES, 0), true));
       if (isSolved.test(placement.copy())) {
         return OptionalInt.of(placement.countBins());
       }
@@ -112,7 +113,8 @@ class PackerTest {
                 new TaskId(chain, shard),
                 tasks.size(),
                 weights[shard] / totalWeight,
-                random.nextLong(DISK_BYTES / 3),
+                new StateFootprint(random.nextLong(DISK_BYTES / 3), 0),
+                null,
                 null));
       }
     }

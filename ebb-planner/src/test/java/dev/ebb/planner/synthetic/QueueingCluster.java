@@ -47,6 +47,9 @@ public final class QueueingCluster {
     /** The timers' execution per second. */
     public double timerSeconds;
 
+    /** The execution of the timers that are due. */
+    public double overdueTimerSeconds;
+
     /** The records that wait in the producer. */
     public double unsentRecords;
 
@@ -65,7 +68,6 @@ public final class QueueingCluster {
     private final TaskId id;
     private long admittedRecords;
     private long queuedRecords;
-    private double overdueTimerSeconds;
 
     private Shard(TaskId id) {
       this.id = id;

@@ -47,7 +47,7 @@ public final class SyntheticCluster {
   private static final int COORDINATOR_COUNT = 3;
   private static final int WARM_UP_SECONDS = 8;
   private static final int RELEASE_SECONDS = 4;
-  private static final int MAX_MIGRATIONS_PER_WORKER = 3;
+  static final int MAX_MIGRATIONS_PER_WORKER = 3;
 
   /** The state per second of a migration's copy, which takes only the cached part. */
   private static final double COPY_BYTES_PER_SECOND = 800e6;
@@ -202,6 +202,7 @@ public final class SyntheticCluster {
         startSeconds.size(),
         getPlacement(),
         mapTasks(task -> task.migrationTarget),
+        Map.of(),
         takeUrgentMoves(),
         rateHistory,
         recordedCosts);
@@ -277,14 +278,11 @@ public final class SyntheticCluster {
   private int advanceMigrations() {
     int moveCount = 0;
     for (SyntheticTask task : tasks) {
-      if (task.migrationTarget != null && task.owner.getLoad() == 1) {
-        task.migrationTarget.warmUpSeconds = 0;
-      }
-      if (task.migrationTarget != null && !task.migrationTarget.isWarmingUp()) {
+      if (task.migrationTarget != null) {
         // The copies of one worker share its budget.
         task.remainingCopySeconds -=
             1.0 / Math.max(task.owner.migrationCount, task.migrationTarget.migrationCount);
-        if (task.remainingCopySeconds <= 0) {
+        if (task.remainingCopySeconds <= 0 && !task.migrationTarget.isWarmingUp()) {
           task.owner = task.migrationTarget;
           task.migrationTarget = null;
           task.remoteReadFactor = task.getStateBytes(workload) > 100 << 20 ? 1 : 0;
@@ -332,8 +330,9 @@ public final class SyntheticCluster {
       } else if (isMigrationEnabled
           && task.owner != target
           && task.migrationTarget == null
-          && Math.max(task.owner.migrationCount, target.migrationCount)
-              < MAX_MIGRATIONS_PER_WORKER) {
+          && (target.isWarmingUp()
+              || Math.max(task.owner.migrationCount, target.migrationCount)
+                  < MAX_MIGRATIONS_PER_WORKER)) {
         assertThat(target.isDraining).isFalse();
         task.migrationTarget = target;
         task.remainingCopySeconds = task.getStateBytes(workload) / COPY_BYTES_PER_SECOND;
@@ -343,7 +342,7 @@ public final class SyntheticCluster {
   }
 
   private static void countMigration(SyntheticTask task) {
-    task.owner.migrationCount++;
+    task.owner.migrationCount += task.migrationTarget.isWarmingUp() ? 0 : 1;
     task.migrationTarget.migrationCount++;
   }
 

@@ -271,7 +271,7 @@ public final class SyntheticWorker {
         nanos / 1e9
             + (tasks.isEmpty() ? IDLE_LOAD : platform.baseLoad())
             + (isCoordinator ? COORDINATOR_LOAD : 0)
-            + migrationCount * COPY_LOAD;
+            + Math.min(migrationCount, SyntheticCluster.MAX_MIGRATIONS_PER_WORKER) * COPY_LOAD;
     // The compiler runs at a low priority.
     return cores / currentSpeed / coreCount + getCompilerLoad() / 4 + foreignLoad;
   }

@@ -21,6 +21,7 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.DeserializationContext;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.KeyDeserializer;
@@ -58,6 +59,7 @@ final class Recording {
       int startingWorkerCount,
       List<Assignment> placement,
       List<Assignment> migrations,
+      @Nullable List<Assignment> standbys,
       ScalingPolicy policy,
       int workerCount) {
     ClusterSnapshot toSnapshot() {
@@ -66,6 +68,7 @@ final class Recording {
           startingWorkerCount,
           toMap(placement),
           toMap(migrations),
+          standbys == null ? Map.of() : toMap(standbys),
           List.of(),
           RateHistory.EMPTY,
           Map.of());

@@ -46,6 +46,7 @@ final class RecordingPlanner implements Planner {
               snapshot.startingWorkerCount(),
               Recording.toAssignments(snapshot.placement()),
               Recording.toAssignments(snapshot.migrations()),
+              Recording.toAssignments(snapshot.standbys()),
               policy,
               plan.workerCount()));
     } catch (IOException e) {
