@@ -3,6 +3,7 @@ package dev.ebb.cli.local;
 import dev.ebb.cli.options.JavaCommand;
 import dev.ebb.cluster.Address;
 import dev.ebb.cluster.NodeId;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -24,6 +25,9 @@ record NodeCommandFactory(
   List<String> createCommand(NodeId node, Address supervisorAddress) {
     // A node has one busy loop, so the JVM should not size its thread pools for the whole machine.
     var jvmOptions = new ArrayList<>(List.of("-XX:ActiveProcessorCount=1"));
+    Path directives =
+        Path.of(System.getProperty("ebb.home", "."), "bin", "compiler-directives.json");
+    jvmOptions.add("-XX:CompilerDirectivesFile=" + directives);
     Arrays.stream(System.getenv().getOrDefault("EBB_NODE_JAVA_OPTIONS", "").split("\\s+"))
         .filter(option -> !option.isEmpty())
         .forEach(jvmOptions::add);
