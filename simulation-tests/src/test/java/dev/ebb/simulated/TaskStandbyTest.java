@@ -30,6 +30,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a task's standby saves in a failover and in a migration. */
@@ -86,6 +87,21 @@ class TaskStandbyTest {
 
     assertThat(calls).isNotEmpty().allMatch(call -> call.number >= firstNumber);
     verifyOutputs();
+  }
+
+  @ParameterizedTest(name = "{0} calls of 2 ms per 200 ms")
+  @CsvSource({"1, 5, 8", "40, 17, 23"})
+  void cutsABusyTaskMoreOften(int recordCount, int minCutCount, int maxCutCount) {
+    startCluster(new ClusterConfig(1, false, 2, 1, true, 1 << 20, 2, 1, 1));
+    slowHost = getOwner().getMachine().getHost();
+    var cutCount = new AtomicInteger();
+    simulation.observeMessages(
+        sent -> cutCount.addAndGet(isStandbyMessage(sent, "Confirm") ? 1 : 0));
+
+    cluster.getLoop().schedulePeriodically(Duration.ofMillis(200), () -> sendBatch(recordCount));
+    simulation.runFor(Duration.ofSeconds(20));
+
+    assertThat(cutCount.get()).isBetween(minCutCount, maxCutCount);
   }
 
   @Test
