@@ -84,7 +84,7 @@ on a 32-core AMD EPYC VM with stolen time. Every answer was correct. The new bui
 | `7cd95514` | 259,828; 234,807; 251,959 | 2; 4; 3 | 550; 8,094; 395 ms |
 | `f0756d10` | 233,537; 257,238; 272,408 | 4; 2; 0 | 1,141; 2,595; 259 ms |
 
-The medians' ratio is 1.02, within the release's range. So the gain on one thread does not show in a cluster. Those three additions may offset it, but no profile has shown that.
+The medians' ratio is 1.02, within the release's range. So the gain on one thread does not show in a cluster. Those three additions may offset it, as [a later profile](cluster-cost.md) confirmed.
 
 ## Wrong guesses
 
