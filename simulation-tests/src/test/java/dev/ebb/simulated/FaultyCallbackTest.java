@@ -152,7 +152,8 @@ class FaultyCallbackTest {
     var cluster =
         new SimulatedCluster(
             simulation,
-            new ClusterConfig(1, false, 3, 4, true, 1 << 20),
+            new ClusterConfig(1, false, 3, 4, true, 1 << 20)
+                .withCheckpointInterval(Duration.ofSeconds(10)),
             createPipeline(injection));
     var client = new NumberClient(cluster);
     FAULTY_NUMBERS.forEach(client::retryUntilAcknowledged);

@@ -1,5 +1,6 @@
 package dev.ebb.simulated;
 
+import static dev.ebb.worker.WorkerEnvironment.MAX_CHECKPOINT_INTERVAL;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ebb.cluster.Incarnation;
@@ -19,7 +20,9 @@ class ManyShardsTest {
 
   @Test
   void allTasksGetStandbysAndSurviveAFailover() {
-    var config = new ClusterConfig(1, false, 4, 400, true, 64 << 20, 3, 1, 1, 20, true);
+    var config =
+        new ClusterConfig(
+            1, false, 4, 400, true, 64 << 20, 3, 1, 1, 20, true, MAX_CHECKPOINT_INTERVAL);
     var scenario = new Scenario(simulation, config, new HashChainWorkload());
     SimulatedCluster cluster = scenario.getCluster();
     var tasksWithStandbys = new HashSet<>();

@@ -1,5 +1,6 @@
 package dev.ebb.simulated;
 
+import static dev.ebb.worker.WorkerEnvironment.MAX_CHECKPOINT_INTERVAL;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ebb.api.KeyType;
@@ -24,7 +25,19 @@ class ReshardingLimitTest extends RestoreFixture {
     int shardCount = 4;
     int partitionCount = 2;
     var config =
-        new ClusterConfig(1, false, 3, shardCount, true, 1 << 20, 3, 1, 1, partitionCount, true);
+        new ClusterConfig(
+            1,
+            false,
+            3,
+            shardCount,
+            true,
+            1 << 20,
+            3,
+            1,
+            1,
+            partitionCount,
+            true,
+            MAX_CHECKPOINT_INTERVAL);
     cluster = new SimulatedCluster(new Simulation(1), config, pipeline);
     sendNumbers(0, LongStream.of(1));
     writeBackup();

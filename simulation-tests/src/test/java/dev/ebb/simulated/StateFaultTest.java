@@ -24,7 +24,8 @@ class StateFaultTest {
   private final SimulatedCluster cluster =
       new SimulatedCluster(
           simulation,
-          new ClusterConfig(3, false, 4, 4, true, 128 << 10),
+          new ClusterConfig(3, false, 4, 4, true, 128 << 10)
+              .withCheckpointInterval(Duration.ofSeconds(10)),
           workload.createPipeline());
   private final SimulatedClient client = new SimulatedClient(cluster, workload);
 

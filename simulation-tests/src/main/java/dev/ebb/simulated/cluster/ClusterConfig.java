@@ -1,5 +1,7 @@
 package dev.ebb.simulated.cluster;
 
+import dev.ebb.worker.WorkerEnvironment;
+import java.time.Duration;
 import java.util.List;
 import java.util.random.RandomGenerator;
 
@@ -25,7 +27,8 @@ public record ClusterConfig(
     int zoneCount,
     double relayThresholdScale,
     int partitionCount,
-    boolean keepsStandbys) {
+    boolean keepsStandbys,
+    Duration checkpointInterval) {
   private static final int DEFAULT_MIN_WORKER_COUNT = 3;
 
   /** Never relayed, always relayed, and switching between three and four workers. */
@@ -73,7 +76,8 @@ public record ClusterConfig(
         zoneCount,
         relayThresholdScale,
         shardCount,
-        /* keepsStandbys= */ true);
+        /* keepsStandbys= */ true,
+        WorkerEnvironment.MAX_CHECKPOINT_INTERVAL);
   }
 
   public ClusterConfig withIngressChains() {
@@ -88,7 +92,8 @@ public record ClusterConfig(
         zoneCount,
         relayThresholdScale,
         shardCount - 1,
-        keepsStandbys);
+        keepsStandbys,
+        checkpointInterval);
   }
 
   public ClusterConfig withoutStandbys() {
@@ -103,7 +108,24 @@ public record ClusterConfig(
         zoneCount,
         relayThresholdScale,
         partitionCount,
-        /* keepsStandbys= */ false);
+        /* keepsStandbys= */ false,
+        checkpointInterval);
+  }
+
+  public ClusterConfig withCheckpointInterval(Duration interval) {
+    return new ClusterConfig(
+        coordinatorCount,
+        areCoordinatorsWorkers,
+        workerCount,
+        shardCount,
+        isChainingEnabled,
+        cacheBytes,
+        minWorkerCount,
+        zoneCount,
+        relayThresholdScale,
+        partitionCount,
+        keepsStandbys,
+        interval);
   }
 
   /** Draws a configuration. The smaller caches make the pipelines spill, evict and merge. */

@@ -258,7 +258,7 @@ public final class SimulatedNode {
         cluster.getConfig().relayThresholdScale(),
         replicaLoop,
         RECORD_TIMEOUT,
-        WorkerEnvironment.MAX_CHECKPOINT_INTERVAL,
+        cluster.getConfig().checkpointInterval(),
         /* isWarmUp= */ false);
   }
 

@@ -21,7 +21,10 @@ class HealthTest {
   private final HashChainWorkload workload = new HashChainWorkload();
   private final SimulatedCluster cluster =
       new SimulatedCluster(
-          simulation, new ClusterConfig(3, true, 4, 4, true, 1 << 20), workload.createPipeline());
+          simulation,
+          new ClusterConfig(3, true, 4, 4, true, 1 << 20)
+              .withCheckpointInterval(Duration.ofSeconds(10)),
+          workload.createPipeline());
 
   @BeforeEach
   void startCluster() {
@@ -44,7 +47,7 @@ class HealthTest {
   void namesAWorkerThatCannotUpload() {
     var _ = new SimulatedClient(cluster, workload);
     simulation.getObjectStore().setAvailable(false);
-    simulation.runFor(Duration.ofSeconds(40));
+    simulation.runFor(Duration.ofSeconds(20));
 
     assertThat(cluster.findStatus().orElseThrow().waits())
         .anyMatch(
