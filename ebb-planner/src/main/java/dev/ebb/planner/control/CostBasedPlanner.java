@@ -90,7 +90,12 @@ public final class CostBasedPlanner implements Planner {
       interval.addExecutionLoad(
           Numerics.divideOrZero(estimate.sumExecution(), estimate.placement().sumSpeeds()),
           elapsedSeconds);
-      burstForecaster.addSample(nowSeconds, elapsedSeconds, estimate, demand.rate());
+      burstForecaster.addSample(
+          nowSeconds,
+          elapsedSeconds,
+          estimate.computeSaturatedFraction(),
+          estimate.sumExecution(),
+          demand.admittedRate());
     }
     double maxRate = estimate.placement().computeMaxRate();
     Forecast forecast = forecaster.createForecast(leadSeconds).limitRate(maxRate);

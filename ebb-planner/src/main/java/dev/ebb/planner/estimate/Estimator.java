@@ -286,11 +286,12 @@ public final class Estimator {
       isThrottled |= getMachine(owner).isThrottling() || !observation.isRepresentative();
     }
     double rate = placement.getModel().getRate();
+    double admittedRate = sumOverTasks(TaskStatistics::getAdmittedRate);
     boolean isSaturated = isAnyWorkerSaturated();
     // While the others have room, the backlog of a slow worker calls for moves only.
     boolean hasRoom = !areManyWorkersSaturated() && placement.predictMeanLoad() < Tuning.MAX_LOAD;
     if (!isSaturated || hasRoom) {
-      return new Demand(rate, 0, 0, isSaturated, isThrottled, isCatchingUp());
+      return new Demand(rate, admittedRate, 0, 0, isSaturated, isThrottled);
     }
     double queuedRecords = traffic.convertToIngress(sumByChain(TaskStatistics::countQueuedRecords));
     double saturatedSeconds =
@@ -300,29 +301,24 @@ public final class Estimator {
             .orElseThrow();
     return new Demand(
         rate,
+        admittedRate,
         sumOverTasks(TaskStatistics::countWaitingRecords) + queuedRecords,
         // After large batches, the tasks' queues show the growth before the timestamps do.
         Math.max(
             queuedRecords / saturatedSeconds,
             sumOverTasks(task -> task.getOfferedRate() - task.getAdmittedRate())),
         isSaturated,
-        isThrottled,
-        isCatchingUp());
+        isThrottled);
   }
 
-  /** Saturated workers are offered at least what they process, whenever they admitted it. */
+  /** Saturated workers are offered at least what they process, unless they are catching up. */
   private double estimateRate() {
     double offeredRate = sumOverTasks(TaskStatistics::getOfferedRate);
-    return isOverloaded() && !isCatchingUp()
+    return isOverloaded()
+            && !Demand.isCatchingUp(offeredRate, sumOverTasks(TaskStatistics::getAdmittedRate))
         ? Math.max(
             offeredRate, traffic.convertToIngress(sumByChain(TaskStatistics::getProcessedRate)))
         : offeredRate;
-  }
-
-  /** Returns whether the timestamps of the admitted records advance faster than the clock. */
-  private boolean isCatchingUp() {
-    return sumOverTasks(TaskStatistics::getAdmittedRate)
-        > (1 + 2 * Tuning.LOAD_TOLERANCE) * sumOverTasks(TaskStatistics::getOfferedRate);
   }
 
   private Placement createPlacement(ClusterSnapshot snapshot, Duration flushInterval) {

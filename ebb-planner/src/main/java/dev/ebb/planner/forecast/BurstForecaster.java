@@ -1,7 +1,6 @@
 package dev.ebb.planner.forecast;
 
 import dev.ebb.planner.Tuning;
-import dev.ebb.planner.estimate.Estimate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,9 +15,10 @@ public final class BurstForecaster {
    * @param minCount the workers to request, so that they are ready for the next burst
    * @param keptCount the workers that it would not pay to release until then
    * @param isInProgress whether an expected burst explains the present work
+   * @param areTimersDue whether the next burst is one of timers, which no arrivals announce
    */
-  public record Outlook(int minCount, int keptCount, boolean isInProgress) {
-    static final Outlook NONE = new Outlook(0, 0, false);
+  public record Outlook(int minCount, int keptCount, boolean isInProgress, boolean areTimersDue) {
+    static final Outlook NONE = new Outlook(0, 0, false, false);
   }
 
   /** A time of saturation, with the core-seconds and the input records of that time. */
@@ -38,10 +38,16 @@ public final class BurstForecaster {
   private @Nullable Episode previousBurst;
   private boolean isCausedByInput;
 
-  /** Adds the round {@code estimate}, which has the input {@code rate}. */
-  public void addSample(double nowSeconds, double elapsedSeconds, Estimate estimate, double rate) {
-    double cores = estimate.sumExecution();
-    double saturatedFraction = estimate.computeSaturatedFraction();
+  /**
+   * Adds a round in which {@code saturatedFraction} of the workers were saturated, and the tasks
+   * executed for {@code cores} and admitted records at {@code rate}.
+   */
+  public void addSample(
+      double nowSeconds,
+      double elapsedSeconds,
+      double saturatedFraction,
+      double cores,
+      double rate) {
     if (current == null && saturatedFraction >= 0.5) {
       current = new Episode(nowSeconds - elapsedSeconds, nowSeconds, 0, 0);
     }
@@ -74,7 +80,7 @@ public final class BurstForecaster {
       // A bulk load may well be the only one, but timers that have fired together will again.
       boolean isRecent = nowSeconds - lastBurst.endSeconds < Tuning.HALF_LIFE_SECONDS;
       return isRecent && !isCausedByInput
-          ? new Outlook(0, lastBurst.countWorkers(leadSeconds), false)
+          ? new Outlook(0, lastBurst.countWorkers(leadSeconds), false, true)
           : Outlook.NONE;
     }
     double periodSeconds = lastBurst.startSeconds - previousBurst.startSeconds;
@@ -88,9 +94,15 @@ public final class BurstForecaster {
     int previousCount = previousBurst.countWorkers(maxDuration);
     // The mean of the measured work still shows a burst for some seconds.
     boolean isFading = nowSeconds - lastBurst.endSeconds < 2 * Tuning.TRANSIENT_SECONDS;
+    boolean hasStartedOnTime =
+        current != null
+            && Math.abs(lastBurst.startSeconds + periodSeconds - current.startSeconds)
+                <= Tuning.TRANSIENT_SECONDS;
+    boolean isNear = secondsToStart <= 2 * leadSeconds;
     return new Outlook(
         secondsToStart <= leadSeconds ? Math.min(lastCount, previousCount) : 0,
-        secondsToStart <= 2 * leadSeconds ? Math.max(lastCount, previousCount) : 0,
-        isFading || secondsToStart <= Tuning.TRANSIENT_SECONDS);
+        isNear ? Math.max(lastCount, previousCount) : 0,
+        isFading || hasStartedOnTime || Math.abs(secondsToStart) <= Tuning.TRANSIENT_SECONDS,
+        isNear && !isCausedByInput);
   }
 }

@@ -141,13 +141,14 @@ public final class Optimizer {
   }
 
   private Placement improvePlacement(Placement intended, Problem problem) {
-    // Saturated workers do not show how a burst's work is divided, so it is taken to be even.
-    if (problem.bursts().keptCount() > 0) {
+    if (problem.bursts().isInProgress()) {
+      return intended;
+    }
+    // Saturated workers do not show how the timers are divided, so they are taken to be even.
+    if (problem.bursts().areTimersDue() && !problem.isOverloaded()) {
       Placement even = intended.copy();
       EvenSpread.spreadAllTasks(even);
-      if (problem.bursts().isInProgress()) {
-        return intended;
-      } else if (!Objective.hasOverloadedBin(even) && !problem.isOverloaded()) {
+      if (!Objective.hasOverloadedBin(even)) {
         return even;
       }
     }

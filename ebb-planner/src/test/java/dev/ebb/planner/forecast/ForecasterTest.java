@@ -78,7 +78,7 @@ class ForecasterTest {
     for (int second = 0; second < seconds; second++) {
       double sample = rate.applyAsDouble(second) * (1 + noise * random.nextGaussian());
       forecaster.addSample(
-          second, new Demand(sample, 0, 0, false, false, false), RateHistory.EMPTY);
+          second, new Demand(sample, sample, 0, 0, false, false), RateHistory.EMPTY);
       forecasts.add(forecaster.createForecast(LEAD_SECONDS));
     }
     return forecasts;
