@@ -25,8 +25,13 @@ public record ConnectorStatus(
    *
    * @param connector null if the cluster has none of that name
    * @param isReplaced whether another command has started it since
+   * @param isPrepared whether its start has succeeded, which the state "retrying" does not show
    */
-  public record Lease(String clusterId, @Nullable ConnectorStatus connector, boolean isReplaced) {}
+  public record Lease(
+      String clusterId,
+      @Nullable ConnectorStatus connector,
+      boolean isReplaced,
+      boolean isPrepared) {}
 
   public boolean hasFailed() {
     return state.equals("failed") || state.equals("refused");

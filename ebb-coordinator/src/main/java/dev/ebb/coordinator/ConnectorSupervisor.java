@@ -60,7 +60,10 @@ final class ConnectorSupervisor {
     Optional<Connector> own = connector.filter(each -> each.definition().commandId() == commandId);
     own.ifPresent(this::startLease);
     return new ConnectorStatus.Lease(
-        state.getClusterId(), connector.map(this::describeConnector).orElse(null), own.isEmpty());
+        state.getClusterId(),
+        connector.map(this::describeConnector).orElse(null),
+        own.isEmpty(),
+        connector.filter(each -> each.state() == Connector.State.PREPARED).isPresent());
   }
 
   /** Call it often. */

@@ -10,7 +10,9 @@ import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Starts a connector, and follows it until it runs or, unless it is detached, until it ends. */
+/**
+ * Starts a connector, and follows it until it has started or, unless it is detached, until it ends.
+ */
 final class ConnectorFollower {
 
   private static final Duration RELEASE_TIMEOUT = Duration.ofSeconds(10);
@@ -44,7 +46,7 @@ final class ConnectorFollower {
       ConnectorStatus status = lease.connector();
       if (status == null
           ? lease.clusterId().equals(clusterId)
-          : hasEnded(status, lease.isReplaced())) {
+          : hasEnded(status, lease.isReplaced(), lease.isPrepared())) {
         return 0;
       }
       if (status == null || status.state().equals("released")) {
@@ -58,7 +60,7 @@ final class ConnectorFollower {
    * Returns whether the command has nothing left to do. A replaced source's waits to take over
    * again.
    */
-  private boolean hasEnded(ConnectorStatus status, boolean isReplaced)
+  private boolean hasEnded(ConnectorStatus status, boolean isReplaced, boolean isPrepared)
       throws IOException, InterruptedException {
 
     if (isReplaced && (!definition.isSource() || definition.isDetached())) {
@@ -78,9 +80,7 @@ final class ConnectorFollower {
       System.err.println(Failures.MESSAGE_PREFIX + status.error() + "; retrying");
     }
     printedError = status.error();
-    boolean hasEnded =
-        status.state().equals("stopped")
-            || (status.isDetached() && status.state().equals("running"));
+    boolean hasEnded = status.state().equals("stopped") || (status.isDetached() && isPrepared);
     if (hasEnded) {
       System.out.printf("connector %s is %s%n", status.name(), status.state());
     }

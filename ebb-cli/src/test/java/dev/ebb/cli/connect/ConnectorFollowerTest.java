@@ -1,0 +1,68 @@
+package dev.ebb.cli.connect;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import dev.ebb.admin.ConnectorRoutes;
+import dev.ebb.admin.http.Json;
+import dev.ebb.cli.MockHttpServers;
+import dev.ebb.cli.client.AdminClient;
+import dev.ebb.cluster.catalog.ConnectorDefinition;
+import dev.ebb.coordinator.ConnectorStatus;
+import java.io.IOException;
+import java.net.URI;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class ConnectorFollowerTest {
+  private static final int PREPARED_POLL_NUMBER = 3;
+
+  private final AtomicInteger pollCount = new AtomicInteger();
+
+  @Test
+  void detachesFromARetryingConnectorOnceItIsPrepared() throws Exception {
+    var definition =
+        new ConnectorDefinition(
+            "sink",
+            "http",
+            "alerts",
+            "pager",
+            1,
+            /* isDetached= */ true,
+            null,
+            new ConnectorDefinition.Options(false, false, null, List.of()),
+            ConnectorDefinition.Settings.NONE);
+    HttpServer server = MockHttpServers.startServer(this::sendLease);
+    URI url = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+    try (var client = new ConnectorClient(() -> new AdminClient(url, null))) {
+      assertThat(new ConnectorFollower(client, definition, List.of()).runConnector()).isZero();
+    } finally {
+      server.stop(0);
+    }
+    assertThat(pollCount).hasValue(PREPARED_POLL_NUMBER);
+  }
+
+  /** Reports "stopped" after too many polls, so that the command ends in any case. */
+  private void sendLease(HttpExchange exchange) throws IOException {
+    try (exchange) {
+      if (exchange.getRequestURI().getPath().startsWith(ConnectorRoutes.ATTACHMENT_PATH)) {
+        pollCount.incrementAndGet();
+      }
+      String state = pollCount.get() > PREPARED_POLL_NUMBER ? "stopped" : "retrying";
+      var status =
+          new ConnectorStatus("sink", "http", "alerts", "pager", state, true, 1, 0, "status 404");
+      var lease =
+          new ConnectorStatus.Lease(
+              "cluster",
+              status,
+              /* isReplaced= */ false,
+              /* isPrepared= */ pollCount.get() == PREPARED_POLL_NUMBER);
+      exchange.sendResponseHeaders(200, 0);
+      exchange.getResponseBody().write(Json.MAPPER.writeValueAsBytes(lease));
+    }
+  }
+}
