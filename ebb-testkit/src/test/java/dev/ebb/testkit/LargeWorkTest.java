@@ -164,7 +164,9 @@ class LargeWorkTest {
     assertThat(cluster.maxBlockBytes).isLessThan(MAX_BLOCK_BYTES);
     assertThat(texts.removeLast()).isEqualTo("record");
     assertThat(texts).isEqualTo(NUMBERS);
-    assertThat(cluster.getStateEntryCount()).isZero();
+    // Only the count of the error remains.
+    assertThat(cluster.getStateEntryCount()).isEqualTo(isFailing ? 1 : 0);
+    assertThat(cluster.listUsedTables()).isSubsetOf("counters/");
   }
 
   @ParameterizedTest
