@@ -82,6 +82,23 @@ on an idle 32-core AMD EPYC VM. The new build has these changes, but not the dat
 
 The medians' ratio is 1.14. The loops have 88% of what is left, so all other threads together cannot give more than another 1.13.
 
+## Three workers, afterwards
+
+Commit `8d2ae061`, which also has the batched handoffs, ran in turn with the release at 450,000 positions/s. All runs had the profiler attached, on a quieter machine than the first table's.
+
+| Three runs, ns per event | `7cd95514` | `8d2ae061` |
+| --- | --- | --- |
+| Data path | 2,467; 2,255; 2,311 | 1,890; 1,857; 2,185 |
+| Everything else | 1,353; 1,122; 1,180 | 1,206; 1,161; 1,368 |
+| Of that, standbys | 0 | 102; 91; 101 |
+| Checkpoints, merges, uploads | 148; 114; 111 | 64; 89; 60 |
+| Workers' compilers | 206; 181; 170 | 236; 204; 240 |
+| Coordinators | 98; 87; 87 | 156; 137; 180 |
+| Events per CPU-second | 221,518; 289,570; 280,936 | 295,290; 285,400; 296,677 |
+
+The parts are shares of a 5 s sample of the threads, and the last row covers 37 s. So on three workers the cost outside the data path is only back at the release's,
+now with standbys, and the medians' ratio is 1.05. Each new run had one window of 1.0 to 1.3 s, when the profiler attached to two JVMs per core. That cause was not isolated.
+
 ## Fixed cost and bytes
 
 `benchmarks/measure-fixed-cost` had four nodes, three of them coordinators, and eight producers, on the busy machine. It now counts child processes. Each row is one run.
