@@ -86,7 +86,13 @@ public final class TestDriver implements AutoCloseable {
     definition = builder.definition;
     parameterValues = Map.copyOf(builder.parameters);
     shardCount = builder.shardCount;
-    topology = defineTopology(/* forwardsCopies= */ false);
+    List<Stage> stages = defineStages();
+    CodecValidator.validateStages(stages);
+    topology =
+        Topology.createFirst(
+            new CheckedStages(stages, /* forwardsCopies= */ false).wrapStages(),
+            /* isChainingEnabled= */ true,
+            shardCount);
     outputs.put(Pipeline.DEAD_LETTER_TOPIC, new ArrayList<>());
     topology.graph().getEdges().stream()
         .map(Edge::target)
@@ -209,7 +215,7 @@ public final class TestDriver implements AutoCloseable {
     }
     // A function that reads the system clock must get another value in the replay.
     LockSupport.parkNanos(Duration.ofMillis(2).toNanos());
-    runChecked(() -> cluster.verifyReplay(() -> defineTopology(/* forwardsCopies= */ true)));
+    runChecked(() -> cluster.verifyReplay(this::defineReplayTopology));
   }
 
   Message stampMessage(Message message) {
@@ -223,16 +229,20 @@ public final class TestDriver implements AutoCloseable {
     runChecked(() -> cluster.sendBatch(source, report, messages));
   }
 
-  private Topology defineTopology(boolean forwardsCopies) {
+  /** Each step has new functions. Analyzing them again would take far longer than the step. */
+  private Topology defineReplayTopology() {
+    List<Stage> stages = new CheckedStages(defineStages(), /* forwardsCopies= */ true).wrapStages();
+    return Topology.ofLayout(stages, /* isChainingEnabled= */ true, topology.layout());
+  }
+
+  private List<Stage> defineStages() {
     var pipeline = new Pipeline();
     var parameters =
         new RecordingParameters(parameterValues, (_, path) -> Files.readAllBytes(Path.of(path)));
     definition.accept(pipeline, parameters);
     parameters.requireAllRead();
     pipeline.validate();
-    CodecValidator.validateStages(pipeline.getStages());
-    List<Stage> stages = new CheckedStages(pipeline.getStages(), forwardsCopies).wrapStages();
-    return Topology.createFirst(stages, /* isChainingEnabled= */ true, shardCount);
+    return pipeline.getStages();
   }
 
   private void runChecked(Runnable action) {

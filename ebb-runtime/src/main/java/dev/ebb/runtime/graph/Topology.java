@@ -62,13 +62,8 @@ public record Topology(StageGraph graph, Layout layout) {
   public static Topology of(Pipeline pipeline, Deployment deployment) {
     Layout layout = deployment.layout();
     ShardCounts counts = layout.getShardCounts();
-    var graph =
-        new StageGraph(
-            StateUpgrade.retainShards(pipeline.getStages(), layout),
-            deployment.isChainingEnabled(),
-            counts.hasIngressChains(),
-            layout);
-    var builder = new LayoutBuilder(graph, layout);
+    Topology topology = ofLayout(pipeline.getStages(), deployment.isChainingEnabled(), layout);
+    var builder = new LayoutBuilder(topology.graph, layout);
     if (!builder.describeChains(counts).equals(layout.chains())
         || !layout.callInForm(layout.version(), builder::describeLinks).equals(layout.links())) {
       throw new IllegalStateException(
@@ -76,7 +71,18 @@ public record Topology(StageGraph graph, Layout layout) {
               + deployment.pipelineName()
               + "' defined other stages here than at its deployment");
     }
-    return new Topology(graph, layout);
+    return topology;
+  }
+
+  /** Returns another instance of {@code layout}, without a check that {@code stages} fit it. */
+  public static Topology ofLayout(List<Stage> stages, boolean isChainingEnabled, Layout layout) {
+    return new Topology(
+        new StageGraph(
+            StateUpgrade.retainShards(stages, layout),
+            isChainingEnabled,
+            layout.getShardCounts().hasIngressChains(),
+            layout),
+        layout);
   }
 
   public int getVersion() {
