@@ -6,7 +6,6 @@ import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.api.state.SortedMapState;
 import dev.ebb.runtime.schema.OrderedEncoding;
-import dev.ebb.state.TaskStore;
 import java.util.AbstractMap.SimpleImmutableEntry;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -44,10 +43,10 @@ final class StoredSortedMap<M, V> implements SortedMapState<M, V>, IterableMap<M
   @Override
   public void put(M mapKey, V value) {
     Bytes key = encodeKey(mapKey);
-    if (key.length() > TaskStore.MAX_KEY_BYTES) {
+    if (key.length() > StoredTree.MAX_KEY_BYTES) {
       throw new IllegalArgumentException(
           "a sorted map's key has %d bytes, but may have %d"
-              .formatted(key.length(), TaskStore.MAX_KEY_BYTES));
+              .formatted(key.length(), StoredTree.MAX_KEY_BYTES));
     }
     tree.put(key, table.state().encodeValue(valueCodec, value).asBytes());
   }

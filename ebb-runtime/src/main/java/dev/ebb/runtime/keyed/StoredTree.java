@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * empty, and never merged, which suits trees that grow at one end and shrink at the other.
  */
 final class StoredTree {
+  /** A cell's length must fit in 16 bits. */
+  static final int MAX_KEY_BYTES = 32 << 10;
+
   /** A write copies its leaf and the root, so nodes are small. */
   private static final int MAX_NODE_BYTES = 1024;
 
@@ -34,6 +37,7 @@ final class StoredTree {
   private final KeyedTable table;
   private final Decoder decoder = new Decoder(Bytes.EMPTY);
   private final Encoder scratch = new Encoder();
+  private final Encoder encodedNode = new Encoder();
   private final Encoder largeValue = new Encoder();
   private final TreeNode root = new TreeNode();
 
@@ -113,7 +117,8 @@ final class StoredTree {
     } else {
       TreeNode.appendReferenceCell(key, addEntry(value), scratch);
     }
-    leaf.replaceCells(leaf.cursor, end, scratch.asBytes());
+    leaf.removeCells(leaf.cursor, end);
+    leaf.insertCell(leaf.cursor, scratch.asBytes());
     size += isPresent ? 0 : 1;
     writeGrownPath();
     writeRoot();
@@ -164,8 +169,7 @@ final class StoredTree {
       size = 0;
       nextId = 0;
       leafDepth = 0;
-      root.entry.clear();
-      root.indexCells(0);
+      root.clear();
     }
     transactionNumber = keys.getTransactionNumber();
   }
@@ -179,7 +183,7 @@ final class StoredTree {
     scratch.writeVarLong(size);
     scratch.writeVarLong(nextId);
     scratch.writeByte(leafDepth);
-    StateExpiry.REMAINING_BYTES.encode(root.getAllCells(), scratch);
+    root.encodeCells(0, root.getCellCount(), scratch);
     table.select().putRaw(scratch.asBytes());
   }
 
@@ -268,23 +272,23 @@ final class StoredTree {
       writeNode(node);
       TreeNode parent = path.get(depth - 1);
       parent.cursor++;
-      parent.replaceCells(parent.cursor, parent.cursor, siblingCell);
+      parent.insertCell(parent.cursor, siblingCell);
     }
     if (isOverfull(root)) {
       Bytes siblingCell = splitNode(root);
-      long lowerId = addEntry(root.getAllCells());
-      root.replaceCells(0, root.getCellCount(), siblingCell);
+      long lowerId = addEntry(encodeNode(root, 0));
+      root.clear();
+      root.insertCell(0, siblingCell);
       scratch.clear();
       TreeNode.appendReferenceCell(Bytes.EMPTY, lowerId, scratch);
-      root.replaceCells(0, 0, scratch.asBytes());
+      root.insertCell(0, scratch.asBytes());
       leafDepth++;
       forgetPath();
     }
   }
 
   private static boolean isOverfull(TreeNode node) {
-    return node.getCellCount() >= MIN_SPLIT_CELL_COUNT
-        && node.getAllCells().length() > MAX_NODE_BYTES;
+    return node.getCellCount() >= MIN_SPLIT_CELL_COUNT && node.getCellBytes() > MAX_NODE_BYTES;
   }
 
   /** Moves the upper cells to a new node, and returns the cell that refers to it. */
@@ -294,8 +298,8 @@ final class StoredTree {
     int firstMoved = node.cursor == cellCount - 1 ? cellCount - 2 : cellCount / 2;
     scratch.clear();
     TreeNode.appendReferenceCell(
-        node.getKey(firstMoved), addEntry(node.getCells(firstMoved, cellCount)), scratch);
-    node.replaceCells(firstMoved, cellCount, Bytes.EMPTY);
+        node.getKey(firstMoved), addEntry(encodeNode(node, firstMoved)), scratch);
+    node.removeCells(firstMoved, cellCount);
     return scratch.asBytes();
   }
 
@@ -304,12 +308,12 @@ final class StoredTree {
     TreeNode node = getLeaf();
     removeLargeValues(end);
     size -= end - node.cursor;
-    node.replaceCells(node.cursor, end, Bytes.EMPTY);
+    node.removeCells(node.cursor, end);
     int depth = leafDepth;
     while (depth > 0 && node.getCellCount() == 0) {
       selectEntry(node.id).remove();
       node = path.get(--depth);
-      node.replaceCells(node.cursor, node.cursor + 1, Bytes.EMPTY);
+      node.removeCells(node.cursor, node.cursor + 1);
     }
     if (depth > 0) {
       writeNode(node);
@@ -317,7 +321,9 @@ final class StoredTree {
     for (; leafDepth > 0 && root.getCellCount() == 1; leafDepth--) {
       root.cursor = 0;
       TreeNode child = readChild(0);
-      root.replaceCells(0, 1, child.getAllCells());
+      root.clear();
+      child.encodeCells(0, child.getCellCount(), root.entry);
+      root.indexCells(0);
       selectEntry(child.id).remove();
       forgetPath();
     }
@@ -334,7 +340,13 @@ final class StoredTree {
   }
 
   private void writeNode(TreeNode node) {
-    selectEntry(node.id).putRaw(node.getAllCells());
+    selectEntry(node.id).putRaw(encodeNode(node, 0));
+  }
+
+  private Bytes encodeNode(TreeNode node, int firstCell) {
+    encodedNode.clear();
+    node.encodeCells(firstCell, node.getCellCount(), encodedNode);
+    return encodedNode.asBytes();
   }
 
   private long addEntry(Bytes content) {

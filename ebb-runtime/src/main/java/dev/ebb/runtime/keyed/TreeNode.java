@@ -8,7 +8,8 @@ import java.util.Arrays;
 
 /**
  * A modifiable copy of one node of a {@link StoredTree}. It is a sequence of <em>cells</em> in the
- * order of their keys. A cell has a key, then either a small value or the id of another entry.
+ * order of their keys. A cell has a key, then either a small value or the id of another entry. The
+ * stored form starts with the cells' lengths, so that a read parses only the cells it compares.
  */
 final class TreeNode {
   static final long NO_ID = -1;
@@ -37,25 +38,43 @@ final class TreeNode {
     target.writeVarLong((referencedId << 1) | 1);
   }
 
-  /** Finds the cells, which fill {@link #entry} from {@code startOffset} on. */
-  void indexCells(int startOffset) {
+  /** Finds the cells, after {@link #entry} has been read with the node from {@code offset} on. */
+  void indexCells(int offset) {
+    byte[] array = entry.getArray();
+    int cellCount = readShort(array, offset);
+    offsets.size(cellCount + 1);
+    int[] starts = offsets.elements();
+    starts[0] = offset + (cellCount + 1) * Short.BYTES;
+    for (int cell = 1; cell <= cellCount; cell++) {
+      starts[cell] = starts[cell - 1] + readShort(array, offset + cell * Short.BYTES);
+    }
+  }
+
+  void clear() {
+    entry.clear();
     offsets.clear();
-    offsets.add(startOffset);
-    indexRemainingCells();
+    offsets.add(0);
+  }
+
+  /** Appends the stored form of a node with the cells from {@code start} up to {@code end}. */
+  void encodeCells(int start, int end, Encoder target) {
+    int offset = target.extend((end - start + 1) * Short.BYTES);
+    byte[] array = target.getArray();
+    int[] starts = offsets.elements();
+    writeShort(end - start, array, offset);
+    for (int cell = start; cell < end; cell++) {
+      offset += Short.BYTES;
+      writeShort(starts[cell + 1] - starts[cell], array, offset);
+    }
+    target.writeRaw(entry.getArray(), starts[start], starts[end] - starts[start]);
   }
 
   int getCellCount() {
     return offsets.size() - 1;
   }
 
-  /** Returns a view of the cells from {@code start} up to {@code end}. */
-  Bytes getCells(int start, int end) {
-    return new Bytes(
-        entry.getArray(), offsets.getInt(start), offsets.getInt(end) - offsets.getInt(start));
-  }
-
-  Bytes getAllCells() {
-    return getCells(0, getCellCount());
+  int getCellBytes() {
+    return entry.getSize() - offsets.getInt(0);
   }
 
   Bytes getKey(int cell) {
@@ -105,28 +124,38 @@ final class TreeNode {
     return low;
   }
 
-  /** Replaces the cells from {@code start} up to {@code end} by {@code cells} of another buffer. */
-  void replaceCells(int start, int end, Bytes cells) {
-    int startOffset = offsets.getInt(start);
-    int endOffset = offsets.getInt(end);
-    int tailLength = entry.getSize() - endOffset;
-    int newSize = startOffset + cells.length() + tailLength;
-    entry.extend(Math.max(0, newSize - entry.getSize()));
-    byte[] array = entry.getArray();
-    System.arraycopy(array, endOffset, array, startOffset + cells.length(), tailLength);
-    System.arraycopy(cells.array(), cells.offset(), array, startOffset, cells.length());
-    entry.truncate(newSize);
-    offsets.size(start + 1);
-    indexRemainingCells();
+  void removeCells(int start, int end) {
+    moveTail(end, offsets.getInt(start));
+    offsets.removeElements(start, end);
   }
 
-  private void indexRemainingCells() {
-    for (int cell = getCellCount(); offsets.getInt(cell) < entry.getSize(); cell++) {
-      decoder.advance(openCell(cell));
-      long header = decoder.readVarLong();
-      int valueLength = (header & 1) == 0 ? (int) (header >>> 1) : 0;
-      offsets.add(entry.getSize() - decoder.getRemaining() + valueLength);
+  void insertCell(int index, Bytes cell) {
+    int offset = offsets.getInt(index);
+    moveTail(index, offset + cell.length());
+    System.arraycopy(cell.array(), cell.offset(), entry.getArray(), offset, cell.length());
+    offsets.add(index, offset);
+  }
+
+  /** Moves the cells from {@code start} on, so that they begin at {@code newOffset}. */
+  private void moveTail(int start, int newOffset) {
+    int oldOffset = offsets.getInt(start);
+    int length = entry.getSize() - oldOffset;
+    entry.extend(Math.max(0, newOffset - oldOffset));
+    System.arraycopy(entry.getArray(), oldOffset, entry.getArray(), newOffset, length);
+    entry.truncate(newOffset + length);
+    int[] starts = offsets.elements();
+    for (int cell = start; cell < offsets.size(); cell++) {
+      starts[cell] += newOffset - oldOffset;
     }
+  }
+
+  private static int readShort(byte[] array, int offset) {
+    return Byte.toUnsignedInt(array[offset]) | (Byte.toUnsignedInt(array[offset + 1]) << Byte.SIZE);
+  }
+
+  private static void writeShort(int value, byte[] array, int offset) {
+    array[offset] = (byte) value;
+    array[offset + 1] = (byte) (value >>> Byte.SIZE);
   }
 
   /** Returns the length of the cell's key, which the decoder reads next. */

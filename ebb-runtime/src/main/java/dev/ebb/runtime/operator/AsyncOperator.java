@@ -3,16 +3,22 @@ package dev.ebb.runtime.operator;
 import dev.ebb.api.Message;
 import dev.ebb.api.Stage;
 import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Decoder;
+import dev.ebb.api.codec.SelfDescribingCodec;
+import dev.ebb.runtime.graph.Edge;
 import dev.ebb.runtime.keyed.BatchKeys;
 import dev.ebb.runtime.operator.CallResults.Result;
+import dev.ebb.runtime.operator.HeldRecords.PendingCall;
 import dev.ebb.runtime.watermark.Watermark;
 import dev.ebb.state.StateUnavailableException;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -27,13 +33,18 @@ final class AsyncOperator extends Operator implements CallQueue {
 
   /** A record whose result has arrived, with either its output or its failure. */
   private record Completion(
-      Message request,
-      RedriveHeader header,
+      HeldRecords.Entry entry,
       @Nullable Object key,
       @Nullable Object output,
       @Nullable Throwable failure) {}
 
+  /** The codec of one input, and the header that its stored records share. */
+  private record InputForm(Codec<Object> codec, List<Message.Header> headers) {}
+
   private final Stage.AsyncMap operation;
+
+  /** By the edge's id. The threads of the calls read it too. */
+  private final Map<Integer, InputForm> formsByEdge = new ConcurrentHashMap<>();
 
   /** Once active it stays so, which keeps its indexes unique. */
   private final HeldRecords requests;
@@ -87,9 +98,9 @@ final class AsyncOperator extends Operator implements CallQueue {
     if (entry == null) {
       return null;
     }
-    HeldRecords.Arrival arrival = entry.arrival();
+    PendingCall call = getCall(entry);
     return new Request(
-        arrival.blockNumber(), arrival.keyHash(), entry.message().length, () -> startCall(entry));
+        call.id().blockNumber(), call.keyHash(), entry.message().length, () -> startCall(entry));
   }
 
   @Override
@@ -118,16 +129,20 @@ final class AsyncOperator extends Operator implements CallQueue {
   boolean tryHoldRecord(RecordBatch batch, int index) {
     if (!chain.isSpeculative) {
       Object key = stage.keyType() == null ? null : chain.findKey(batch.getKeyIndex(index));
-      Message message =
-          chain.deadLetters.createReplayableMessage(
-              chain.getEdge(batch.getEdgeId(index)), key, batch.getRecord(index));
+      Edge edge = chain.getEdge(batch.getEdgeId(index));
+      Message message = encodeRecord(edge, batch.getRecord(index));
+      Bytes encodedKey = DeadLetters.encodeKey(stage, key);
       Watermark reached = watermark == null ? Watermark.INITIAL : watermark.createReport();
+      var call =
+          new PendingCall(
+              chain.deadLetters.createId(),
+              encodedKey,
+              key == null ? 0 : chain.hashKey(key),
+              getVersion(),
+              edge.id(),
+              reached.confirmedTimeMs());
       requests.activateQueue();
-      requests.addRecord(
-          message,
-          reached.timeMs(),
-          new HeldRecords.Arrival(
-              reached.confirmedTimeMs(), chain.blockNumber, key == null ? 0 : chain.hashKey(key)));
+      requests.addRecord(message, reached.timeMs(), call);
     }
     return true;
   }
@@ -145,7 +160,7 @@ final class AsyncOperator extends Operator implements CallQueue {
         ? reached
         : reached
             .withTime(Math.min(reached.timeMs(), oldest.watermarkMs()))
-            .limitConfirmedTime(oldest.arrival().confirmedTimeMs());
+            .limitConfirmedTime(getCall(oldest).confirmedTimeMs());
   }
 
   /** Emits a batch of the block's results, which thus precede its timers and records. */
@@ -177,7 +192,7 @@ final class AsyncOperator extends Operator implements CallQueue {
       // An earlier owner may have logged a result too.
       HeldRecords.Entry entry = requests.findEntry(result.index());
       if (entry != null && indexes.add(result.index())) {
-        completions.add(decodeCompletion(Message.CODEC.fromByteArray(entry.message()), result));
+        completions.add(decodeCompletion(entry, result));
       }
     }
     requests.removeEntries(indexes);
@@ -189,17 +204,20 @@ final class AsyncOperator extends Operator implements CallQueue {
     return completions;
   }
 
-  private Completion decodeCompletion(Message request, Result result) {
-    RedriveHeader header = RedriveHeader.find(request).orElseThrow();
+  private Completion decodeCompletion(HeldRecords.Entry entry, Result result) {
     if (result.failure() != null) {
-      return new Completion(request, header, null, null, result.failure().toThrowable());
+      return new Completion(entry, null, null, result.failure().toThrowable());
     }
     try {
-      Object key = stage.keyType() == null ? null : header.decodeKey(stage.keyType().codec());
+      Bytes encodedKey = getCall(entry).key();
+      Object key =
+          stage.keyType() == null || encodedKey == null
+              ? null
+              : stage.keyType().codec().decode(new Decoder(encodedKey));
       Object output = operation.codec().decode(new Decoder(result.value()));
-      return new Completion(request, header, key, output, null);
+      return new Completion(entry, key, output, null);
     } catch (Exception | AssertionError e) {
-      return new Completion(request, header, null, null, e);
+      return new Completion(entry, null, null, e);
     }
   }
 
@@ -208,7 +226,7 @@ final class AsyncOperator extends Operator implements CallQueue {
     if (failure == null) {
       beginCall(
           completion.key == null ? BatchKeys.NO_KEY : chain.getKeys().add(completion.key),
-          DeadLetterReplayer.getPosition(completion.header.id()));
+          DeadLetterReplayer.getPosition(getCall(completion.entry).id()));
       try {
         emit(Objects.requireNonNull(completion.output, "the decoded result is null"));
       } catch (Exception | AssertionError e) {
@@ -217,17 +235,14 @@ final class AsyncOperator extends Operator implements CallQueue {
       }
     }
     if (failure != null) {
-      chain.deadLetters.addFailedCall(
-          stage, completion.request, completion.header, failure, checksum);
+      chain.deadLetters.addFailedCall(stage, completion.entry.decodeMessage(), failure, checksum);
     }
     finishCall();
   }
 
   private CompletionStage<Object> startCall(HeldRecords.Entry entry) throws Exception {
-    Message request = Message.CODEC.fromByteArray(entry.message());
-    RedriveHeader header = RedriveHeader.find(request).orElseThrow();
-    Object record = chain.topology.callInForm(() -> chain.heldRecordDecoder.apply(request, header));
-    RedriveHeader.Id id = header.id();
+    Object record = chain.topology.callInForm(() -> decodeRecord(entry));
+    RedriveHeader.Id id = getCall(entry).id();
     String idempotencyKey =
         stage.name()
             + "-"
@@ -242,5 +257,46 @@ final class AsyncOperator extends Operator implements CallQueue {
       return Objects.requireNonNull(
           operation.function().startCall(record, idempotencyKey), "the function returned null");
     }
+  }
+
+  private Message encodeRecord(Edge edge, Object record) {
+    if (record instanceof Message message) {
+      return chain.deadLetters.createHeaderTemplate(edge, record).appendTo(message);
+    }
+    InputForm form = formsByEdge.computeIfAbsent(edge.id(), _ -> createForm(edge, record));
+    return new Message(null, Bytes.wrap(form.codec.toByteArray(record)), form.headers, -1);
+  }
+
+  private InputForm createForm(Edge edge, Object record) {
+    return new InputForm(
+        SelfDescribingCodec.enableWithin(edge.input().codec()),
+        chain
+            .deadLetters
+            .createHeaderTemplate(edge, record)
+            .appendTo(new Message(null, null))
+            .headers());
+  }
+
+  /** Converting a record as a dead letter is slow, and needed only after a restart or a deploy. */
+  private Object decodeRecord(HeldRecords.Entry entry) {
+    PendingCall call = getCall(entry);
+    InputForm form = call.version() == getVersion() ? formsByEdge.get(call.edgeId()) : null;
+    if (form != null) {
+      Message stored = Message.CODEC.fromByteArray(entry.message());
+      if (stored.headers().equals(form.headers)) {
+        return form.codec.decode(new Decoder(Objects.requireNonNull(stored.value())));
+      }
+    }
+    return chain.heldRecordDecoder.apply(entry.decodeMessage());
+  }
+
+  /** A stage of another kind may have held the record under this one's name. */
+  private static PendingCall getCall(HeldRecords.Entry entry) {
+    PendingCall call = entry.call();
+    if (call != null) {
+      return call;
+    }
+    RedriveHeader header = RedriveHeader.find(entry.decodeMessage()).orElseThrow();
+    return new PendingCall(header.id(), header.key(), 0, /* version= */ 0, /* edgeId= */ 0, 0);
   }
 }

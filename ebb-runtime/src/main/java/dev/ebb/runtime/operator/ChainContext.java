@@ -33,9 +33,9 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
-import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.zip.CRC32C;
@@ -86,7 +86,7 @@ final class ChainContext {
   Consumer<Message> heldRecordReceiver = _ -> {};
 
   /** See {@link DeadLetterReplayer#decodeRecord}. */
-  BiFunction<Message, RedriveHeader, Object> heldRecordDecoder = (message, _) -> message;
+  Function<Message, Object> heldRecordDecoder = message -> message;
 
   CallGuard guard = new CallGuard(Runnable::run);
   final Map<String, TableReplica> tablesByName = new HashMap<>();

@@ -89,7 +89,8 @@ final class DeadLetterReplayer {
   }
 
   /** Returns the record of {@code deadLetter}. It changes nothing, so any thread may call it. */
-  Object decodeRecord(Message deadLetter, RedriveHeader header) {
+  Object decodeRecord(Message deadLetter) {
+    RedriveHeader header = RedriveHeader.find(deadLetter).orElseThrow();
     return decodeRecord(
         deadLetter, header, new RedriveInputs(chain).listCandidates(header).getFirst());
   }

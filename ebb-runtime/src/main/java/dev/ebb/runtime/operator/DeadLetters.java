@@ -103,6 +103,14 @@ final class DeadLetters {
     return createHeader(edge, key, record).appendTo(original);
   }
 
+  /** Returns the header of any record like {@code record}, with placeholders for its id and key. */
+  RedriveHeader createHeaderTemplate(Edge edge, Object record) {
+    var id = new RedriveHeader.Id(0, 0, 0, 0);
+    return record instanceof Message message
+        ? createHeader(id, edge, Bytes.EMPTY, null, message.headers().size())
+        : createHeader(id, edge, Bytes.EMPTY, edge.input().codec().getSchema(), 0);
+  }
+
   private static Bytes encodeRecord(Edge edge, Object record) {
     return Bytes.wrap(SelfDescribingCodec.enableWithin(edge.input().codec()).toByteArray(record));
   }
@@ -156,8 +164,8 @@ final class DeadLetters {
   }
 
   /** Writes a record of {@link #createReplayableMessage} whose outside call has failed. */
-  void addFailedCall(
-      Stage stage, Message request, RedriveHeader header, Throwable cause, CRC32C checksum) {
+  void addFailedCall(Stage stage, Message request, Throwable cause, CRC32C checksum) {
+    RedriveHeader header = RedriveHeader.find(request).orElseThrow();
     checksum.update(stage.index());
     String keyText =
         stage.keyType() == null
@@ -238,7 +246,7 @@ final class DeadLetters {
         chain.follows(ReplayRules.REPLAY_TARGET_BY_NAME) ? null : stage.isTopic());
   }
 
-  private static @Nullable Bytes encodeKey(Stage stage, @Nullable Object key) {
+  static @Nullable Bytes encodeKey(Stage stage, @Nullable Object key) {
     if (key instanceof UnreadableKey unreadable) {
       return unreadable.encoding();
     }
@@ -247,7 +255,7 @@ final class DeadLetters {
         : Bytes.wrap(stage.keyType().codec().toByteArray(key));
   }
 
-  private RedriveHeader.Id createId() {
+  RedriveHeader.Id createId() {
     return createId(countInBlock++);
   }
 

@@ -1,7 +1,6 @@
 package dev.ebb.runtime.operator;
 
 import dev.ebb.api.KeyType;
-import dev.ebb.api.Message;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.runtime.keyed.EntryResharder;
@@ -92,8 +91,7 @@ public final class HeldRecordResharder {
     if (keyType == null) {
       return 0;
     }
-    RedriveHeader header =
-        RedriveHeader.find(Message.CODEC.fromByteArray(entry.message())).orElseThrow();
+    RedriveHeader header = RedriveHeader.find(entry.decodeMessage()).orElseThrow();
 
     return UserCode.tryCall(
             () -> shardSelector.selectShard(keyType, header.decodeKey(keyType.codec()), shardCount))

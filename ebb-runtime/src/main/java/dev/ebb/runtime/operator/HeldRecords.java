@@ -1,6 +1,7 @@
 package dev.ebb.runtime.operator;
 
 import dev.ebb.api.Message;
+import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
@@ -20,12 +21,29 @@ public final class HeldRecords {
   private static final String TABLE_PREFIX = "held-records/";
 
   /** {@code watermarkMs} is the stage's watermark at the record's arrival. */
-  record Entry(long watermarkMs, byte[] message, Arrival arrival) {}
-
-  /** What only an {@link AsyncOperator} stores. */
-  record Arrival(long confirmedTimeMs, long blockNumber, int keyHash) {
-    static final Arrival NONE = new Arrival(0, 0, 0);
+  record Entry(long watermarkMs, byte[] message, @Nullable PendingCall call) {
+    /** Returns the record as a replayable dead letter. */
+    Message decodeMessage() {
+      Message stored = Message.CODEC.fromByteArray(message);
+      if (call == null) {
+        return stored;
+      }
+      RedriveHeader header = RedriveHeader.find(stored).orElseThrow();
+      return header.withRecord(call.id, call.key).appendTo(header.removeFailureHeaders(stored));
+    }
   }
+
+  /**
+   * What an {@link AsyncOperator} adds. Its {@code id} and {@code key} replace those of the
+   * message's header, so the {@code version} that wrote it need not decode that header's schema.
+   */
+  record PendingCall(
+      RedriveHeader.Id id,
+      @Nullable Bytes key,
+      int keyHash,
+      int version,
+      int edgeId,
+      long confirmedTimeMs) {}
 
   /** The first index has an entry. A later one lacks it once its call has ended. */
   record Bounds(long firstIndex, long endIndex) {
@@ -34,15 +52,15 @@ public final class HeldRecords {
     }
   }
 
-  private static final Codec<Arrival> ARRIVAL_CODEC = Codecs.ofRecord(Arrival.class);
+  private static final Codec<PendingCall> CALL_CODEC = Codecs.ofRecord(PendingCall.class);
   static final Codec<Entry> ENTRY_CODEC =
       new Codec<>() {
         @Override
         public void encode(Entry entry, Encoder encoder) {
           Codecs.LONG.encode(entry.watermarkMs, encoder);
           Codecs.BYTE_ARRAY.encode(entry.message, encoder);
-          if (!entry.arrival.equals(Arrival.NONE)) {
-            ARRIVAL_CODEC.encode(entry.arrival, encoder);
+          if (entry.call != null) {
+            CALL_CODEC.encode(entry.call, encoder);
           }
         }
 
@@ -51,7 +69,7 @@ public final class HeldRecords {
           return new Entry(
               Codecs.LONG.decode(decoder),
               Codecs.BYTE_ARRAY.decode(decoder),
-              decoder.getRemaining() == 0 ? Arrival.NONE : ARRIVAL_CODEC.decode(decoder));
+              decoder.getRemaining() == 0 ? null : CALL_CODEC.decode(decoder));
         }
       };
   static final Codec<Bounds> BOUNDS_CODEC = Codecs.ofRecord(Bounds.class);
@@ -125,12 +143,12 @@ public final class HeldRecords {
   }
 
   void addRecord(Message replayable, long watermarkMs) {
-    addRecord(replayable, watermarkMs, Arrival.NONE);
+    addRecord(replayable, watermarkMs, null);
   }
 
-  void addRecord(Message replayable, long watermarkMs, Arrival arrival) {
+  void addRecord(Message replayable, long watermarkMs, @Nullable PendingCall call) {
     Bounds old = Objects.requireNonNull(bounds);
-    var entry = new Entry(watermarkMs, Message.CODEC.toByteArray(replayable), arrival);
+    var entry = new Entry(watermarkMs, Message.CODEC.toByteArray(replayable), call);
     selectEntry(state, tableName, old.endIndex).put(ENTRY_CODEC, entry);
     commitBounds(new Bounds(old.firstIndex, old.endIndex + 1));
     if (old.firstIndex == old.endIndex) {
@@ -178,7 +196,7 @@ public final class HeldRecords {
     }
     chain.clearKeys();
     removeEntries(Set.of(getBounds().firstIndex));
-    chain.heldRecordReceiver.accept(Message.CODEC.fromByteArray(entry.message));
+    chain.heldRecordReceiver.accept(entry.decodeMessage());
     return true;
   }
 

@@ -183,11 +183,15 @@ public record RedriveHeader(
   }
 
   public RedriveHeader withId(Id newId) {
+    return withRecord(newId, key);
+  }
+
+  RedriveHeader withRecord(Id newId, @Nullable Bytes newKey) {
     return new RedriveHeader(
         newId,
         stage,
         input,
-        key,
+        newKey,
         schema,
         headerCount,
         excludedStages,
