@@ -3,8 +3,8 @@ package dev.ebb.api;
 import java.util.concurrent.CompletionStage;
 
 /**
- * A call of an outside service, for {@link Stream#mapAsync}. Unlike other functions it may do I/O
- * and block, and need not be deterministic. Several threads call it at once.
+ * A call of an outside service, for {@link KeyedStream#mapAsync}. Unlike other functions it may do
+ * I/O and block, and need not be deterministic. Several threads call it at once.
  */
 @FunctionalInterface
 public interface AsyncFunction<I, O> {

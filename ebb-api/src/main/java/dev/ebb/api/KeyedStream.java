@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * them, so consecutive stages run in one task, joined by method calls.
  */
 public final class KeyedStream<K, T> extends Stream<T> {
+  private static final int MAX_CALL_CAPACITY = 10_000;
+
   private final KeyType<K> keyType;
 
   KeyedStream(Pipeline pipeline, List<Stage.Input> inputs, KeyType<K> keyType) {
@@ -129,6 +131,28 @@ public final class KeyedStream<K, T> extends Stream<T> {
     return new Table<>(process(name, function, codec).inputs.getFirst(), null);
   }
 
+  /**
+   * Adds a stage that calls an outside service for each record, and emits the results of each key
+   * in the order of their records. A call that fails or times out makes its record a dead letter.
+   * Each record has one outcome, but its call may be repeated.
+   *
+   * @param timeout counts from the start of a call
+   * @param capacity how many calls each task may have running. Further records cause backpressure.
+   */
+  public <O> KeyedStream<K, O> mapAsync(
+      String name, AsyncFunction<T, O> function, Duration timeout, int capacity, Codec<O> codec) {
+    InvalidPipelineException.requireArgument(name, "function", function);
+    long timeoutMs = Durations.requireMillis(name, "timeout", timeout, 1);
+    if (capacity < 1 || capacity > MAX_CALL_CAPACITY) {
+      throw new InvalidPipelineException(
+          "the capacity of '%s' must be from 1 to %d, but is %d"
+              .formatted(name, MAX_CALL_CAPACITY, capacity));
+    }
+    var operation =
+        new Stage.AsyncMap(Stage.eraseType(function), timeoutMs, capacity, Stage.eraseType(codec));
+    return new KeyedStream<>(pipeline, addStage(name, operation, codec), keyType);
+  }
+
   /** Returns the records of both streams, each under its own key. */
   public KeyedStream<K, T> union(KeyedStream<K, T> other) {
     return new KeyedStream<>(pipeline, concatenateInputs(other), keyType);
@@ -143,12 +167,6 @@ public final class KeyedStream<K, T> extends Stream<T> {
   @Override
   public <O> KeyedStream<K, O> map(String name, Function<T, O> function, Codec<O> codec) {
     return keepKey(super.map(name, function, codec));
-  }
-
-  @Override
-  public <O> KeyedStream<K, O> mapAsync(
-      String name, AsyncFunction<T, O> function, Duration timeout, int capacity, Codec<O> codec) {
-    return keepKey(super.mapAsync(name, function, timeout, capacity, codec));
   }
 
   @Override

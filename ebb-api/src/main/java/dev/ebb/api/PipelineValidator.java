@@ -47,10 +47,6 @@ final class PipelineValidator {
         throw new InvalidPipelineException(
             tracker, "must track event time before any keyBy, union or startNewChain");
       }
-      if (stage.operation() instanceof Stage.AsyncMap) {
-        throw new InvalidPipelineException(
-            tracker, "must track event time before the mapAsync '" + stage.name() + "'");
-      }
       stage = stages.get(input.upstreamIndex());
     }
   }

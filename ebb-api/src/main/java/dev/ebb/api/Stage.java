@@ -79,7 +79,7 @@ public record Stage(
       LookupFunction<Object, Object, Object> function, Input updates, @Nullable DerivedViews views)
       implements Operation {}
 
-  /** See {@link Stream#mapAsync}. */
+  /** See {@link KeyedStream#mapAsync}. */
   public record AsyncMap(
       AsyncFunction<Object, Object> function, long timeoutMs, int capacity, Codec<Object> codec)
       implements Operation {}

@@ -18,8 +18,6 @@ import org.jspecify.annotations.Nullable;
  * identifies its state, and a codec for the records that it emits.
  */
 public sealed class Stream<T> permits KeyedStream {
-  private static final int MAX_CALL_CAPACITY = 10_000;
-
   final Pipeline pipeline;
   final List<Stage.Input> inputs;
 
@@ -40,28 +38,6 @@ public sealed class Stream<T> permits KeyedStream {
     requireArgument(name, "function", function);
     SingleOutputFunction<T, O> mapper = (record, context) -> context.emit(function.apply(record));
     return flatMap(name, mapper, codec);
-  }
-
-  /**
-   * Adds a stage that calls an outside service for each record, and emits the results of each key,
-   * or without keys of each task, in the order of their records. A call that fails or times out
-   * makes its record a dead letter. Each record has one outcome, but its call may be repeated.
-   *
-   * @param timeout counts from the start of a call
-   * @param capacity how many calls each task may have running. Further records cause backpressure.
-   */
-  public <O> Stream<O> mapAsync(
-      String name, AsyncFunction<T, O> function, Duration timeout, int capacity, Codec<O> codec) {
-    requireArgument(name, "function", function);
-    long timeoutMs = Durations.requireMillis(name, "timeout", timeout, 1);
-    if (capacity < 1 || capacity > MAX_CALL_CAPACITY) {
-      throw new InvalidPipelineException(
-          "the capacity of '%s' must be from 1 to %d, but is %d"
-              .formatted(name, MAX_CALL_CAPACITY, capacity));
-    }
-    var operation =
-        new Stage.AsyncMap(Stage.eraseType(function), timeoutMs, capacity, Stage.eraseType(codec));
-    return new Stream<>(pipeline, addStage(name, operation, codec));
   }
 
   /** Adds a stateless stage that keeps the records for which {@code predicate} holds. */

@@ -79,8 +79,11 @@ final class ChainResharder {
     }
     keys.checkLoss();
     tableRows.writeSummaries();
-    new HeldRecordResharder(tableNames, chain.findKeyType(), shardCount, spill)
-        .moveRecords(tasks.stream().map(old -> old.task().getState()).toList());
+    KeyType<Object> keyType = chain.findKeyType();
+    if (keyType != null) {
+      new HeldRecordResharder(tableNames, keyType, shardCount, spill)
+          .moveRecords(tasks.stream().map(old -> old.task().getState()).toList());
+    }
     for (String topic : topics) {
       offsets.moveRecords(topic, tasks, spill);
     }

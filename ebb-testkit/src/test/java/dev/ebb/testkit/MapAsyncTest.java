@@ -12,6 +12,7 @@ import dev.ebb.api.KeyedStream;
 import dev.ebb.api.Pipeline;
 import dev.ebb.api.Windows;
 import dev.ebb.api.codec.Codecs;
+import dev.ebb.api.state.ValueState;
 import dev.ebb.cluster.TaskId;
 import java.io.IOException;
 import java.time.Duration;
@@ -200,19 +201,38 @@ class MapAsyncTest {
   }
 
   @Test
-  void refusesMistakes() {
+  void refusesCapacityOfZero() {
     assertThatThrownBy(() -> TestDriver.startStages(defineCalls(manualService, 0)))
         .hasMessage("the capacity of 'call' must be from 1 to 10000, but is 0");
-    assertThatThrownBy(
-            () ->
-                TestDriver.startStages(
-                    pipeline ->
-                        pipeline
-                            .readFrom("in")
-                            .mapAsync("call", (_, _) -> null, TIMEOUT, 1, Codecs.LONG)
-                            .trackEventTime("time", time -> time, TIMEOUT, TIMEOUT)
-                            .sinkTo("out", _ -> null)))
-        .hasMessage("stage 'time' must track event time before the mapAsync 'call'");
+  }
+
+  @Test
+  void expiresStateBeforeResultReadsIt() {
+    var seen = new ValueState.Descriptor<>("seen", Codecs.STRING, "none").withTtl(ofMillis(2000));
+    var cluster =
+        new ManualCluster(
+            1,
+            pipeline ->
+                sinkWithKeys(
+                    readTopic(pipeline, "in")
+                        .mapAsync("call", manualService, TIMEOUT, 10, Codecs.STRING)
+                        .process(
+                            "swap",
+                            (name, context) -> {
+                              context.emit(context.getState(seen).get());
+                              context.getState(seen).set(name);
+                            },
+                            Codecs.STRING)));
+    cluster.sendTexts(SOURCE, List.of("a 1 first", "a 1 second"));
+    futuresByName.get("first").complete("first");
+    cluster.runUntilIdle();
+    futuresByName.get("second").complete("second");
+    cluster.runRound(); // The result is now in the next block.
+
+    cluster.timeMs += 2000;
+    cluster.runRound();
+
+    assertThat(cluster.getTexts("out")).containsExactly("a:none", "a:none");
   }
 
   private void completeCalls(TestDriver driver, String... names) {

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ebb.api.KeyType;
 import dev.ebb.api.Pipeline;
-import dev.ebb.api.Stream;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.simulated.cluster.SimulatedNode;
 import dev.ebb.simulated.fault.Faults;
@@ -18,7 +17,7 @@ import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AsyncCallTest extends RestoreFixture {
   private final Map<Long, List<String>> idempotencyKeysByNumber = new HashMap<>();
@@ -27,10 +26,10 @@ class AsyncCallTest extends RestoreFixture {
 
   /** The key 3 waits for its first number, so the stored queues have gaps. */
   @ParameterizedTest
-  @CsvSource({"true,2", "true,5", "false,1", "false,3"})
-  void repeatsUnfinishedCallsAfterRestore(boolean isKeyed, int shardCount) throws Exception {
+  @ValueSource(ints = {1, 2, 5})
+  void repeatsUnfinishedCallsAfterRestore(int shardCount) throws Exception {
     isAnswered = number -> number != 3;
-    startCluster(createPipeline(isKeyed, 100));
+    startCluster(createPipeline(100));
     sendNumbers(0, LongStream.range(0, 50));
     cluster.getSimulation().runFor(Duration.ofSeconds(1));
     writeBackup();
@@ -43,14 +42,39 @@ class AsyncCallTest extends RestoreFixture {
     assertThat(results.stream().filter(number -> number % 7 == 3)).isSorted();
     idempotencyKeysByNumber.forEach(
         (number, keys) ->
-            assertThat(keys)
-                .hasSize((isKeyed ? number % 7 == 3 : number >= 3) ? 2 : 1)
-                .containsOnly(keys.getFirst()));
+            assertThat(keys).hasSize(number % 7 == 3 ? 2 : 1).containsOnly(keys.getFirst()));
+  }
+
+  /** Each number is its own key. Whichever old shard has the older call, its partner must stay. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1, 2, 3})
+  void keepsPartnerOfOldestCallAfterMergeOfShards(long oldNumber) throws Exception {
+    var pipeline = new Pipeline();
+    var numbers = readNumbers(pipeline).keyBy(number -> number, KeyType.LONG);
+    numbers
+        .mapAsync("call", this::startCall, Duration.ofHours(1), 100, Codecs.LONG)
+        .join("join", numbers, Duration.ofSeconds(2), (number, _) -> number, Codecs.LONG)
+        .sinkTo("results", NumberClient::toMessage);
+    isAnswered = _ -> false;
+    startCluster(pipeline);
+    sendNumbers(0, LongStream.of(oldNumber));
+    cluster.getSimulation().runFor(Duration.ofSeconds(20));
+    sendNumbers(0, LongStream.range(10, 20));
+    cluster.getSimulation().runFor(Duration.ofSeconds(1));
+    writeBackup();
+    pendingAnswers.clear();
+
+    restoreCluster(1, Duration.ofMinutes(1));
+    cluster.getSimulation().runFor(Duration.ofMinutes(2));
+    pendingAnswers.forEach(Runnable::run);
+    cluster.getSimulation().runFor(Duration.ofSeconds(2));
+
+    assertThat(consumer.listReceived("results", 0)).hasSize(11).contains(oldNumber);
   }
 
   @Test
   void repeatsNoFinishedCallAfterFailover() {
-    startCluster(createPipeline(/* isKeyed= */ true, 100));
+    startCluster(createPipeline(100));
     sendNumbers(0, LongStream.range(0, 50));
     cluster.getSimulation().runFor(Duration.ofMillis(500));
 
@@ -67,7 +91,7 @@ class AsyncCallTest extends RestoreFixture {
   @Test
   void admitsNoInputWhileServiceIsBehind() {
     isAnswered = _ -> false;
-    startCluster(createPipeline(/* isKeyed= */ true, 2));
+    startCluster(createPipeline(2));
     cluster.waitForStatus("all tasks run", status -> status.isReady());
     var client = new NumberClient(cluster);
     cluster.getSimulation().runFor(Duration.ofSeconds(20));
@@ -90,10 +114,10 @@ class AsyncCallTest extends RestoreFixture {
         .containsAll(client.acknowledged);
   }
 
-  private Pipeline createPipeline(boolean isKeyed, int capacity) {
+  private Pipeline createPipeline(int capacity) {
     var pipeline = new Pipeline();
-    Stream<Long> numbers = readNumbers(pipeline);
-    (isKeyed ? numbers.keyBy(number -> number % 7, KeyType.LONG) : numbers)
+    readNumbers(pipeline)
+        .keyBy(number -> number % 7, KeyType.LONG)
         .mapAsync("call", this::startCall, Duration.ofHours(1), capacity, Codecs.LONG)
         .sinkTo("results", NumberClient::toMessage);
     return pipeline;

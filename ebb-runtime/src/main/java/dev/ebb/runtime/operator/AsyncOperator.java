@@ -7,7 +7,6 @@ import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.SelfDescribingCodec;
 import dev.ebb.runtime.graph.Edge;
-import dev.ebb.runtime.keyed.BatchKeys;
 import dev.ebb.runtime.operator.CallResults.Result;
 import dev.ebb.runtime.operator.HeldRecords.PendingCall;
 import dev.ebb.runtime.watermark.Watermark;
@@ -128,7 +127,7 @@ final class AsyncOperator extends Operator implements CallQueue {
   @Override
   boolean tryHoldRecord(RecordBatch batch, int index) {
     if (!chain.isSpeculative) {
-      Object key = stage.keyType() == null ? null : chain.findKey(batch.getKeyIndex(index));
+      Object key = chain.getKeys().get(batch.getKeyIndex(index));
       Edge edge = chain.getEdge(batch.getEdgeId(index));
       Message message = encodeRecord(edge, batch.getRecord(index));
       Bytes encodedKey = DeadLetters.encodeKey(stage, key);
@@ -137,7 +136,7 @@ final class AsyncOperator extends Operator implements CallQueue {
           new PendingCall(
               chain.deadLetters.createId(),
               encodedKey,
-              key == null ? 0 : chain.hashKey(key),
+              chain.hashKey(key),
               getVersion(),
               edge.id(),
               reached.confirmedTimeMs());
@@ -163,9 +162,9 @@ final class AsyncOperator extends Operator implements CallQueue {
             .limitConfirmedTime(getCall(oldest).confirmedTimeMs());
   }
 
-  /** Emits a batch of the block's results, which thus precede its timers and records. */
+  /** Emits a batch of the block's results, which follow overdue timers and expiry as records do. */
   @Override
-  boolean continueTimers(BooleanSupplier shouldYield) {
+  boolean fireTimers(BooleanSupplier shouldYield) {
     if (results.isEmpty()) {
       return false;
     }
@@ -209,11 +208,8 @@ final class AsyncOperator extends Operator implements CallQueue {
       return new Completion(entry, null, null, result.failure().toThrowable());
     }
     try {
-      Bytes encodedKey = getCall(entry).key();
-      Object key =
-          stage.keyType() == null || encodedKey == null
-              ? null
-              : stage.keyType().codec().decode(new Decoder(encodedKey));
+      var encodedKey = new Decoder(Objects.requireNonNull(getCall(entry).key()));
+      Object key = Objects.requireNonNull(stage.keyType()).codec().decode(encodedKey);
       Object output = operation.codec().decode(new Decoder(result.value()));
       return new Completion(entry, key, output, null);
     } catch (Exception | AssertionError e) {
@@ -225,7 +221,7 @@ final class AsyncOperator extends Operator implements CallQueue {
     Throwable failure = completion.failure;
     if (failure == null) {
       beginCall(
-          completion.key == null ? BatchKeys.NO_KEY : chain.getKeys().add(completion.key),
+          chain.getKeys().add(Objects.requireNonNull(completion.key)),
           DeadLetterReplayer.getPosition(getCall(completion.entry).id()));
       try {
         emit(Objects.requireNonNull(completion.output, "the decoded result is null"));

@@ -8,10 +8,10 @@ import dev.ebb.runtime.keyed.ShardSelector;
 import dev.ebb.runtime.keyed.TaskState;
 import dev.ebb.runtime.operator.HeldRecords.Bounds;
 import dev.ebb.runtime.operator.HeldRecords.Entry;
+import dev.ebb.runtime.operator.HeldRecords.PendingCall;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Divides the {@link HeldRecords} of a chain among another number of shards. It merges the queues
@@ -22,7 +22,7 @@ public final class HeldRecordResharder {
   private record Cursor(TaskState state, Bounds remaining, Entry first) {}
 
   private final List<String> newTableNames;
-  private final @Nullable KeyType<Object> keyType;
+  private final KeyType<Object> keyType;
   private final int shardCount;
   private final EntryResharder.Output output;
   private final ShardSelector shardSelector = new ShardSelector();
@@ -31,7 +31,7 @@ public final class HeldRecordResharder {
 
   public HeldRecordResharder(
       List<String> newTableNames,
-      @Nullable KeyType<Object> keyType,
+      KeyType<Object> keyType,
       int shardCount,
       EntryResharder.Output output) {
     this.newTableNames = newTableNames;
@@ -61,7 +61,7 @@ public final class HeldRecordResharder {
       output.addEntry(
           shard,
           encodeKey(table, endIndexes[shard]++),
-          Bytes.wrap(HeldRecords.ENTRY_CODEC.toByteArray(cursor.first)));
+          Bytes.wrap(HeldRecords.ENTRY_CODEC.toByteArray(limitConfirmedTime(cursor.first))));
       addCursor(cursor.state, tableName, cursor.remaining.skipFirst());
     }
     for (int shard = 0; shard < shardCount; shard++) {
@@ -82,15 +82,26 @@ public final class HeldRecordResharder {
     }
   }
 
-  /**
-   * A record with an unreadable key becomes a dead letter in any shard. Those without keys stay
-   * together.
-   */
-  private int selectShard(Entry entry) {
-    KeyType<Object> keyType = this.keyType;
-    if (keyType == null) {
-      return 0;
+  /** The first entry of a queue limits the confirmed time for all that follow it. */
+  private Entry limitConfirmedTime(Entry entry) {
+    PendingCall call = entry.call();
+    if (call == null) {
+      return entry;
     }
+    long timeMs = call.confirmedTimeMs();
+    for (Cursor other : cursors) {
+      PendingCall later = other.first.call();
+      timeMs = Math.min(timeMs, later == null ? 0 : later.confirmedTimeMs());
+    }
+    return new Entry(
+        entry.watermarkMs(),
+        entry.message(),
+        new PendingCall(
+            call.id(), call.key(), call.keyHash(), call.version(), call.edgeId(), timeMs));
+  }
+
+  /** A record with an unreadable key becomes a dead letter in any shard. */
+  private int selectShard(Entry entry) {
     RedriveHeader header = RedriveHeader.find(entry.decodeMessage()).orElseThrow();
 
     return UserCode.tryCall(

@@ -21,13 +21,13 @@ final class OrderedOperators {
 
   /** The event times of a pair differ by less than {@code maxDisorder}. */
   static void defineStages(Stream<Reading> left, Stream<Reading> right, Duration maxDisorder) {
-    left.mapAsync(
+    left.keyBy(Reading::getPairId, KeyType.LONG)
+        .mapAsync(
             "call",
             (reading, _) -> CompletableFuture.completedFuture(reading),
             Duration.ofDays(1),
             2,
             Reading.CODEC)
-        .keyBy(Reading::getPairId, KeyType.LONG)
         .intervalJoin(
             right.filter("rare", OrderedOperators::isRare).keyBy(Reading::getPairId, KeyType.LONG),
             Reading::eventTimeMs,
