@@ -76,19 +76,21 @@ public final class BurstForecaster {
     if (lastBurst == null) {
       return Outlook.NONE;
     }
+    // A bulk load may well be the only one, but timers that have fired together will again. Their
+    // period may be shorter than it seems, since bursts merge on too few workers.
+    Outlook recent =
+        !isCausedByInput && nowSeconds - lastBurst.endSeconds < Tuning.HALF_LIFE_SECONDS
+            ? new Outlook(0, lastBurst.countWorkers(leadSeconds), false, true)
+            : Outlook.NONE;
     if (previousBurst == null) {
-      // A bulk load may well be the only one, but timers that have fired together will again.
-      boolean isRecent = nowSeconds - lastBurst.endSeconds < Tuning.HALF_LIFE_SECONDS;
-      return isRecent && !isCausedByInput
-          ? new Outlook(0, lastBurst.countWorkers(leadSeconds), false, true)
-          : Outlook.NONE;
+      return recent;
     }
     double periodSeconds = lastBurst.startSeconds - previousBurst.startSeconds;
     double maxDuration = Math.min(leadSeconds, periodSeconds / 2);
     double secondsToStart = lastBurst.startSeconds + periodSeconds - nowSeconds;
     double expectedDuration = Math.max(maxDuration, lastBurst.getDuration());
     if (-secondsToStart > expectedDuration + Tuning.TRANSIENT_SECONDS) {
-      return Outlook.NONE;
+      return recent;
     }
     int lastCount = lastBurst.countWorkers(maxDuration);
     int previousCount = previousBurst.countWorkers(maxDuration);
@@ -101,8 +103,8 @@ public final class BurstForecaster {
     boolean isNear = secondsToStart <= 2 * leadSeconds;
     return new Outlook(
         secondsToStart <= leadSeconds ? Math.min(lastCount, previousCount) : 0,
-        isNear ? Math.max(lastCount, previousCount) : 0,
+        isNear ? Math.max(lastCount, previousCount) : recent.keptCount,
         isFading || hasStartedOnTime || Math.abs(secondsToStart) <= Tuning.TRANSIENT_SECONDS,
-        isNear && !isCausedByInput);
+        recent.areTimersDue || (isNear && !isCausedByInput));
   }
 }

@@ -36,6 +36,17 @@ class BurstForecasterTest {
     assertThat(getOutlook().isInProgress()).isFalse();
   }
 
+  /** Timers fire every minute, and the first two firings take one time of saturation. */
+  @Test
+  void keepsTheWorkersAfterBurstsThatHaveMerged() {
+    addSeconds(150, true, RATE);
+    addSeconds(30, false, RATE);
+    addSeconds(25, true, RATE);
+    addSeconds(30, false, RATE);
+
+    assertThat(getOutlook().keptCount()).isGreaterThanOrEqualTo(4);
+  }
+
   private void addSeconds(int count, boolean isSaturated, double rate) {
     for (int index = 0; index < count; index++) {
       forecaster.addSample(++nowSeconds, 1, isSaturated ? 1 : 0, isSaturated ? 4 : 0.5, rate);
