@@ -262,12 +262,22 @@ final class JsonScanner {
 
   private void skipValue(int depth) {
     switch (peekToken()) {
-      case '"' -> readString();
+      case '"' -> skipString();
       case 't', 'f' -> readBoolean();
       case 'n' -> require(tryConsume("null"));
       case '{' -> skipContainer('}', depth + 1);
       case '[' -> skipContainer(']', depth + 1);
-      default -> readAnyDouble();
+      default -> readDouble();
+    }
+  }
+
+  /** Only a string with an escape or a character outside ASCII must be decoded to be validated. */
+  private void skipString() {
+    int start = position++;
+    long highBits = skipPlainCharacters() & HIGH_BITS;
+    if (highBits != 0 || !tryConsumeByte('"')) {
+      position = start;
+      readString();
     }
   }
 
@@ -286,8 +296,12 @@ final class JsonScanner {
     require(tryConsume(closer));
   }
 
-  /** Advances to the next quote, backslash or control character. */
-  private void skipPlainCharacters() {
+  /**
+   * Advances to the next quote, backslash or control character, and returns the OR of the words
+   * that it has skipped.
+   */
+  private long skipPlainCharacters() {
+    long allBits = 0;
     for (; position < limit; position += Long.BYTES) {
       long word = getWord(position);
       long borrows =
@@ -297,9 +311,11 @@ final class JsonScanner {
       long matches = borrows & ~word & HIGH_BITS;
       if (matches != 0) {
         position += Long.numberOfTrailingZeros(matches) >>> 3;
-        return;
+        return allBits | (word & (matches - 1) & ~matches);
       }
+      allBits |= word;
     }
+    return allBits;
   }
 
   private long readIntegerPart() {

@@ -1,5 +1,6 @@
 package dev.ebb.runtime.keyed;
 
+import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
@@ -13,6 +14,9 @@ public final class KeyTimers {
   public static final String TABLE_PREFIX = "timers-";
 
   private static final int CAPACITY = 6;
+
+  /** The encoding starts with the count of timers in this many bits, below {@link #pagedCount}. */
+  private static final int COUNT_BITS = 3;
 
   /** A timer for a time in the past has a delay, as it may not fire in the block that set it. */
   public record Timer(long timeMs, long delayMs) {
@@ -33,10 +37,16 @@ public final class KeyTimers {
   private int wakeupCount;
 
   /** The further timers that have entries of their own. */
-  int overflowCount;
+  private int overflowCount;
 
   /** The further timers in {@link TimerPages}. */
   int pagedCount;
+
+  /** The rest of the encoding. A change of a paged timer needs to neither decode nor encode it. */
+  private Bytes body = Bytes.EMPTY;
+
+  private boolean isDecoded = true;
+  private boolean isModified = true;
 
   /** Returns null if {@code cell} holds a pipeline's state. */
   public static @Nullable KeyTimers decodeCell(EncodedState.Cell cell) {
@@ -62,6 +72,8 @@ public final class KeyTimers {
   }
 
   KeyTimers clear() {
+    isDecoded = true;
+    isModified = true;
     timerCount = 0;
     wakeupCount = 0;
     overflowCount = 0;
@@ -70,17 +82,29 @@ public final class KeyTimers {
   }
 
   public List<Timer> listTimers() {
+    decodeBody();
     return IntStream.range(0, timerCount)
         .mapToObj(index -> new Timer(timesMs[index], dueTimesMs[index] - timesMs[index]))
         .toList();
   }
 
   public List<Long> listWakeupTimesMs() {
+    decodeBody();
     return Arrays.stream(wakeupTimesMs, 0, wakeupCount).boxed().toList();
   }
 
   public boolean hasTimers() {
-    return timerCount > 0 || overflowCount != 0 || pagedCount != 0;
+    return timerCount > 0 || pagedCount != 0 || hasOverflowTimers();
+  }
+
+  boolean hasOverflowTimers() {
+    decodeBody();
+    return overflowCount != 0;
+  }
+
+  void addToOverflowCount(int difference) {
+    prepareChange();
+    overflowCount += difference;
   }
 
   boolean isEmpty() {
@@ -92,6 +116,7 @@ public final class KeyTimers {
   }
 
   int findTimer(long timeMs) {
+    decodeBody();
     for (int index = 0; index < timerCount; index++) {
       if (timesMs[index] == timeMs) {
         return index;
@@ -102,15 +127,18 @@ public final class KeyTimers {
 
   /** Returns the largest long if the row has no timer. */
   long getFirstDueTimeMs() {
+    decodeBody();
     return timerCount == 0 ? Long.MAX_VALUE : dueTimesMs[0];
   }
 
   /** Returns whether the first timer would be missed unless a wakeup were added for it. */
   boolean needsWakeup() {
+    decodeBody();
     return timerCount > 0 && (wakeupCount == 0 || wakeupTimesMs[0] > dueTimesMs[0]);
   }
 
   void addTimer(long timeMs, long dueTimeMs) {
+    prepareChange();
     int index = timerCount++;
     for (; index > 0 && dueTimesMs[index - 1] > dueTimeMs; index--) {
       timesMs[index] = timesMs[index - 1];
@@ -122,6 +150,7 @@ public final class KeyTimers {
 
   /** Returns the time of the removed timer. */
   long removeTimer(int index) {
+    prepareChange();
     long timeMs = timesMs[index];
     timerCount--;
     System.arraycopy(timesMs, index + 1, timesMs, index, timerCount - index);
@@ -131,12 +160,14 @@ public final class KeyTimers {
 
   /** Forgetting a later wakeup only means that another may be added for the same time. */
   void addFirstWakeup(long timeMs) {
+    prepareChange();
     wakeupCount = Math.min(wakeupCount + 1, CAPACITY);
     System.arraycopy(wakeupTimesMs, 0, wakeupTimesMs, 1, wakeupCount - 1);
     wakeupTimesMs[0] = timeMs;
   }
 
   void removeWakeupsThrough(long timeMs) {
+    prepareChange();
     int removedCount = 0;
     while (removedCount < wakeupCount && wakeupTimesMs[removedCount] <= timeMs) {
       removedCount++;
@@ -145,8 +176,17 @@ public final class KeyTimers {
     System.arraycopy(wakeupTimesMs, removedCount, wakeupTimesMs, 0, wakeupCount);
   }
 
+  private void prepareChange() {
+    decodeBody();
+    isModified = true;
+  }
+
   private void encodeFields(Encoder encoder) {
-    encoder.writeVarLong(timerCount);
+    encoder.writeVarLong((long) pagedCount << COUNT_BITS | timerCount);
+    if (!isModified) {
+      encoder.writeRaw(body.array(), body.offset(), body.length());
+      return;
+    }
     for (int index = 0; index < timerCount; index++) {
       encoder.writeSignedVarLong(timesMs[index]);
       encoder.writeSignedVarLong(dueTimesMs[index] - timesMs[index]);
@@ -156,13 +196,23 @@ public final class KeyTimers {
       encoder.writeSignedVarLong(wakeupTimesMs[index]);
     }
     encoder.writeSignedVarLong(overflowCount);
-    if (pagedCount != 0) {
-      encoder.writeVarLong(pagedCount);
-    }
   }
 
   private void decodeFields(Decoder decoder) {
-    timerCount = (int) decoder.readVarLong();
+    long counts = decoder.readVarLong();
+    timerCount = (int) counts & ((1 << COUNT_BITS) - 1);
+    pagedCount = (int) (counts >>> COUNT_BITS);
+    body = decoder.readRaw(decoder.getRemaining());
+    isDecoded = false;
+    isModified = false;
+  }
+
+  private void decodeBody() {
+    if (isDecoded) {
+      return;
+    }
+    isDecoded = true;
+    var decoder = new Decoder(body);
     for (int index = 0; index < timerCount; index++) {
       timesMs[index] = decoder.readSignedVarLong();
       dueTimesMs[index] = timesMs[index] + decoder.readSignedVarLong();
@@ -172,6 +222,5 @@ public final class KeyTimers {
       wakeupTimesMs[index] = decoder.readSignedVarLong();
     }
     overflowCount = (int) decoder.readSignedVarLong();
-    pagedCount = decoder.getRemaining() > 0 ? (int) decoder.readVarLong() : 0;
   }
 }

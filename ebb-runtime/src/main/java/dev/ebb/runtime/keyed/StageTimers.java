@@ -169,7 +169,7 @@ public final class StageTimers {
     } else if (!tryRemovePagedTimer(timers, timeMs)
         && findOverflowDueTime(timers, timeMs) != null) {
       selectOverflow(timeMs).remove();
-      timers.overflowCount--;
+      timers.addToOverflowCount(-1);
       store(timers);
     }
   }
@@ -270,7 +270,7 @@ public final class StageTimers {
 
   private void addOverflowTimer(KeyTimers timers, long timeMs, long dueTimeMs) {
     selectOverflow(timeMs).put(Codecs.LONG, dueTimeMs);
-    timers.overflowCount++;
+    timers.addToOverflowCount(1);
     store(timers);
   }
 
@@ -302,7 +302,7 @@ public final class StageTimers {
   }
 
   private @Nullable Long findOverflowDueTime(KeyTimers timers, long timeMs) {
-    return timers.overflowCount == 0 ? null : selectOverflow(timeMs).get(Codecs.LONG);
+    return timers.hasOverflowTimers() ? selectOverflow(timeMs).get(Codecs.LONG) : null;
   }
 
   private TaskState selectOverflow(long timeMs) {

@@ -47,6 +47,10 @@ sealed class KeyedOperator extends Operator implements KeyedContext<Object, Obje
 
   private List<StageTimers.Wakeup> wakeups = List.of();
   private int nextWakeupIndex;
+
+  /** Whether the current wakeup has fired the one timer that it names, and so has no other. */
+  private boolean hasFiredNamedTimer;
+
   private long firingTimeMs;
   private int prefetchIndex = -1;
 
@@ -178,7 +182,7 @@ sealed class KeyedOperator extends Operator implements KeyedContext<Object, Obje
         } catch (StackOverflowError e) {
           chain.handleOverflow(this, e, this::fireNextTimer);
         }
-        if (outputs.routeIfLarge() || shouldYield.getAsBoolean()) {
+        if (outputs.routeIfLarge() || checkYield(1, shouldYield)) {
           return true;
         }
       }
@@ -388,13 +392,16 @@ sealed class KeyedOperator extends Operator implements KeyedContext<Object, Obje
 
   private void fireNextTimer() {
     keys.select(nextWakeupIndex);
-    OptionalLong timeMs = firingTimers.takeTimer(wakeups.get(nextWakeupIndex));
+    StageTimers.Wakeup wakeup = wakeups.get(nextWakeupIndex);
+    OptionalLong timeMs =
+        hasFiredNamedTimer ? OptionalLong.empty() : firingTimers.takeTimer(wakeup);
     if (timeMs.isPresent()) {
       runTimer(timeMs.getAsLong());
     } else {
       nextWakeupIndex++;
     }
     keys.commit();
+    hasFiredNamedTimer = timeMs.isPresent() && wakeup.overflowTimeMs() != null;
     finishCall();
   }
 

@@ -203,7 +203,7 @@ abstract class Operator implements Context<Object>, CallSite {
    * for seconds. So each of the next calls is checked, until that many have passed without a yield.
    * So is each of the first calls. The count spans batches, since those of slow calls are small.
    */
-  private boolean checkYield(int callCount, BooleanSupplier shouldYield) {
+  final boolean checkYield(int callCount, BooleanSupplier shouldYield) {
     if (remainingCheckedCalls > 0) {
       remainingCheckedCalls--;
     } else if ((uncheckedCallCount += callCount) < RECORDS_PER_CLOCK_READ) {

@@ -48,6 +48,11 @@ public final class CacheEntry {
     return getAccessCount(entry) == 1;
   }
 
+  /** Returns whether the entry has a value, and has not been written since the last flush. */
+  public static boolean hasStoredValue(long entry) {
+    return getValueLength(entry) >= 0 && !isDirty(entry);
+  }
+
   /** Appends the value, if any, to {@code target}. */
   public static void appendValue(long entry, Encoder target) {
     NativeMemory.append(getValueAddress(entry), Math.max(getValueLength(entry), 0), target);

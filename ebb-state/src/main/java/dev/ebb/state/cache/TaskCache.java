@@ -44,7 +44,8 @@ public final class TaskCache {
   /** Returns the entry of {@code key} and counts the access, or returns {@link CacheEntry#NONE}. */
   public long find(Encoder key) {
     long entry = index.find(key, expectedEntry);
-    expectedEntry = CacheEntry.NONE;
+    expectedEntry = entry; // A write often follows a read.
+
     if (entry != CacheEntry.NONE) {
       if (export != null) {
         markHot(key, entry);

@@ -490,7 +490,9 @@ final class CachedTaskStore implements TaskStore, Flusher.Listener {
       return loader.loadEntry(key, repeatedReads.getFetchBudgetBytes());
     }
     workingSet.recordFirstRead(key);
-    loader.preloadSuccessor(key);
+    if (CacheEntry.hasStoredValue(entry)) {
+      loader.preloadSuccessor(key);
+    }
     return entry;
   }
 
