@@ -16,9 +16,6 @@ public abstract class KeyBatch {
   public static final int NOT_CACHED = -1;
   public static final int NO_CELL = -2;
 
-  /** How many bytes after its range {@link #copyRange} may overwrite. */
-  public static final int COPY_SLACK_BYTES = 32;
-
   protected final TaskStore store;
   protected final KeyList keys = new KeyList();
 
@@ -83,15 +80,6 @@ public abstract class KeyBatch {
     return false;
   }
 
-  /**
-   * Does {@link #updateLink} and {@link TaskStore#read} at once if the link predicts {@code key},
-   * and that has a value which has been read before. Otherwise it returns {@link #NOT_CACHED}.
-   */
-  public int tryReadLinked(
-      int index, int link, Encoder key, int offset, byte[] target, int length) {
-    return NOT_CACHED;
-  }
-
   /** Removes all keys. */
   public void clear() {
     keys.clear();
@@ -106,7 +94,7 @@ public abstract class KeyBatch {
       store.remove(keys.getKey(index));
       return;
     }
-    byte[] value = new byte[newLength + COPY_SLACK_BYTES];
+    byte[] value = new byte[newLength];
     copyRange(0, offset, value, 0);
     System.arraycopy(content.getArray(), 0, value, offset, content.getSize());
     copyRange(offset + length, newLength - newEnd, value, newEnd);

@@ -41,25 +41,6 @@ public final class AccessHistory {
     }
   }
 
-  /**
-   * Does {@link #recordAccess} and the read if that is predicted, or returns {@link
-   * KeyBatch#NOT_CACHED}.
-   */
-  int tryReadPredicted(Encoder storeKey, int offset, byte[] target, int length) {
-    if (batchNumber != keys.getBatchNumber()) {
-      beginBatch();
-    }
-    int valueLength =
-        isPredicting
-            ? rows.tryReadLinked(keys.getRowIndex(), link, storeKey, offset, target, length)
-            : KeyBatch.NOT_CACHED;
-    if (valueLength != KeyBatch.NOT_CACHED) {
-      reads.addUse();
-      hits.addUse();
-    }
-    return valueLength;
-  }
-
   private void beginBatch() {
     batchNumber = keys.getBatchNumber();
     batchCount++;

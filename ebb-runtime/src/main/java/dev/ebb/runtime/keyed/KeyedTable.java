@@ -5,7 +5,6 @@ import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.state.BulkRead;
-import dev.ebb.state.KeyBatch;
 import dev.ebb.state.StateUnavailableException;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -43,18 +42,6 @@ public record KeyedTable(TaskState state, int table, BatchKeys keys, AccessHisto
   public <N> TaskState selectAndRecord(int section, Codec<N> nameCodec, N name, int valueOffset) {
     history.recordAccess(encodeKey(section, nameCodec, name), valueOffset);
     return state;
-  }
-
-  /** Does {@link #selectAndRecord} and {@link TaskState#read}. */
-  <N> int readEntry(
-      int section, Codec<N> nameCodec, N name, int offset, byte[] target, int length) {
-    Encoder key = encodeKey(section, nameCodec, name);
-    int valueLength = history.tryReadPredicted(key, offset, target, length);
-    if (valueLength != KeyBatch.NOT_CACHED) {
-      return valueLength;
-    }
-    history.recordAccess(key, offset);
-    return state.read(offset, target, length);
   }
 
   public void countElementRead() {

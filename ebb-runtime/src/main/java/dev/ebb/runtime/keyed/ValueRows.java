@@ -34,7 +34,7 @@ final class ValueRows {
   private final TaskStore store;
   private final KeyBatch keys;
   private final Decoder decoder = Decoder.createCopying();
-  private final byte[] content = new byte[MAX_VALUE_BYTES + KeyBatch.COPY_SLACK_BYTES];
+  private final byte[] content = new byte[MAX_VALUE_BYTES];
   private Encoder newCell = new Encoder(MAX_VALUE_BYTES);
   private int rowLength;
   private int cellLength;

@@ -138,11 +138,6 @@ public final class CacheEntry {
     return getState(entry) == DEAD;
   }
 
-  /** {@code entry} may be {@link #NONE}. */
-  static boolean isLiveEntryOf(long entry, Encoder key) {
-    return entry != NONE && !isDead(entry) && hasKey(entry, key.getArray(), 0, key.getSize());
-  }
-
   static boolean hasKey(long entry, byte[] key, int offset, int length) {
     return getKeyLength(entry) == length
         && hasWord(entry, key, offset, length)

@@ -108,7 +108,7 @@ final class CachedKeyBatch extends KeyBatch {
     if (length < 0 || NativeMemory.getByte(cell + Cells.HEADER_BYTES) != marker) {
       return NOT_CACHED;
     }
-    NativeMemory.readWords(cell + Cells.HEADER_BYTES + 1, target, 0, length);
+    NativeMemory.read(cell + Cells.HEADER_BYTES + 1, target, 0, length);
     return length;
   }
 
@@ -134,7 +134,7 @@ final class CachedKeyBatch extends KeyBatch {
   @Override
   public void copyRange(int offset, int length, byte[] target, int targetOffset) {
     Objects.checkFromIndexSize(offset, length, openLength);
-    NativeMemory.readWords(openAddress + offset, target, targetOffset, length);
+    NativeMemory.read(openAddress + offset, target, targetOffset, length);
   }
 
   @Override
@@ -181,24 +181,6 @@ final class CachedKeyBatch extends KeyBatch {
     links.setTarget(owner, link, entry, valueOffset);
     cache.expectEntry(entry);
     return predicted == entry || predicted == CacheEntry.NONE;
-  }
-
-  @Override
-  public int tryReadLinked(
-      int index, int link, Encoder key, int offset, byte[] target, int length) {
-    long owner = getEntry(index);
-    long entry =
-        owner == CacheEntry.NONE || CacheEntry.getLinkCount(owner) <= link
-            ? CacheEntry.NONE
-            : links.getTarget(owner, link);
-    if (!CacheEntry.isLiveEntryOf(entry, key)
-        || CacheEntry.getValueLength(entry) < 0
-        || !cache.tryRecordRepeatedAccess(entry)) {
-      return NOT_CACHED;
-    }
-    EntryLinks.setOffset(owner, link, entry, offset);
-    CacheEntry.readValue(entry, Objects.checkIndex(offset, Integer.MAX_VALUE), target, length);
-    return CacheEntry.getValueLength(entry);
   }
 
   @Override

@@ -30,17 +30,12 @@ final class EntryLinks {
   }
 
   void setTarget(long owner, int link, long target, int valueOffset) {
-    setOffset(owner, link, target, valueOffset);
-    NativeMemory.setInt(
-        CacheEntry.getLinkAddress(owner, link) + Long.BYTES, generations[getRegion(target)]);
-  }
-
-  /** Like {@link #setTarget}, for a link that has {@code target} already. */
-  static void setOffset(long owner, int link, long target, int valueOffset) {
+    long address = CacheEntry.getLinkAddress(owner, link);
     long offset = target == CacheEntry.NONE ? 0 : CacheEntry.locateValue(target, valueOffset);
     NativeMemory.setLong(
-        CacheEntry.getLinkAddress(owner, link),
+        address,
         (target << ADDRESS_SHIFT) | Math.min(offset / OFFSET_UNIT_BYTES, MAX_OFFSET_UNITS));
+    NativeMemory.setInt(address + Long.BYTES, generations[getRegion(target)]);
   }
 
   /** Loads the targets of the first {@code count} of {@code owners} into the CPU's cache. */

@@ -56,7 +56,11 @@ final class HashIndex {
 
   /** Like {@link #find(Encoder)}, without a search if {@code expected} is the entry. */
   long find(Encoder key, long expected) {
-    return CacheEntry.isLiveEntryOf(expected, key) ? expected : find(key);
+    return expected != CacheEntry.NONE
+            && !CacheEntry.isDead(expected)
+            && CacheEntry.hasKey(expected, key.getArray(), 0, key.getSize())
+        ? expected
+        : find(key);
   }
 
   /** Returns the address of the slot at which a search for {@code hash} starts. */

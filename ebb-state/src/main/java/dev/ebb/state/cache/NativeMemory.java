@@ -1,7 +1,6 @@
 package dev.ebb.state.cache;
 
 import dev.ebb.api.codec.Encoder;
-import dev.ebb.state.KeyBatch;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.lang.ref.Cleaner;
 import java.nio.ByteOrder;
@@ -84,23 +83,9 @@ final class NativeMemory {
     copyRange(null, address, target, ARRAY_BASE + offset, length);
   }
 
-  /**
-   * Like {@link #read}, but may overwrite {@link KeyBatch#COPY_SLACK_BYTES} more. Its stores do not
-   * overlap, so the CPU can forward them to the loads that follow.
-   */
-  static void readWords(long address, byte[] target, int offset, int length) {
-    Objects.checkFromIndexSize(offset, length + KeyBatch.COPY_SLACK_BYTES, target.length);
-    if (length <= Long.BYTES) {
-      UnsafeApi.putLong(target, ARRAY_BASE + offset, UnsafeApi.getLong(address));
-    } else {
-      readBlocks(address, target, ARRAY_BASE + offset, length);
-    }
-  }
-
   static void append(long address, int length, Encoder target) {
-    int offset = target.extend(length + KeyBatch.COPY_SLACK_BYTES);
-    readWords(address, target.getArray(), offset, length);
-    target.truncate(offset + length);
+    int offset = target.extend(length);
+    read(address, target.getArray(), offset, length);
   }
 
   static void write(long address, byte[] source, int offset, int length) {
@@ -116,23 +101,6 @@ final class NativeMemory {
     UnsafeApi.setMemory(address, length, (byte) 0);
   }
 
-  private static void readBlocks(long address, byte[] target, long to, int length) {
-    if (length > MAX_WORD_COPY_BYTES) {
-      UnsafeApi.copyMemory(null, address, target, to, length);
-      return;
-    }
-    readBlock(address, target, to);
-    if (length > KeyBatch.COPY_SLACK_BYTES) {
-      readBlock(address + KeyBatch.COPY_SLACK_BYTES, target, to + KeyBatch.COPY_SLACK_BYTES);
-    }
-  }
-
-  private static void readBlock(long address, byte[] target, long to) {
-    for (int index = 0; index < KeyBatch.COPY_SLACK_BYTES; index += Long.BYTES) {
-      UnsafeApi.putLong(target, to + index, UnsafeApi.getLong(address + index));
-    }
-  }
-
   /** Copies a short range as its first and last words, which may overlap, and without a loop. */
   private static void copyRange(
       byte @Nullable [] source, long from, byte @Nullable [] target, long to, int length) {
@@ -140,7 +108,11 @@ final class NativeMemory {
       int last = length - Integer.BYTES;
       UnsafeApi.putInt(target, to, UnsafeApi.getInt(source, from));
       UnsafeApi.putInt(target, to + last, UnsafeApi.getInt(source, from + last));
-    } else if (length < Long.BYTES || length > MAX_WORD_COPY_BYTES) {
+    } else if (length > 0 && length < Integer.BYTES) {
+      UnsafeApi.putByte(target, to, UnsafeApi.getByte(source, from));
+      UnsafeApi.putByte(target, to + length / 2, UnsafeApi.getByte(source, from + length / 2));
+      UnsafeApi.putByte(target, to + length - 1, UnsafeApi.getByte(source, from + length - 1));
+    } else if (length == 0 || length > MAX_WORD_COPY_BYTES) {
       UnsafeApi.copyMemory(source, from, target, to, length);
     } else {
       copyEnds(source, from, target, to, length, 0);

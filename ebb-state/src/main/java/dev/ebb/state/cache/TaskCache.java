@@ -276,15 +276,6 @@ public final class TaskCache {
     CacheEntry.recordAccess(entry, shared.getTime());
   }
 
-  /** Returns false if the access needs {@link #find}: it is the first, or an export must see it. */
-  boolean tryRecordRepeatedAccess(long entry) {
-    if (export != null || CacheEntry.getAccessCount(entry) == 0) {
-      return false;
-    }
-    recordAccess(entry);
-    return true;
-  }
-
   /** Lets the transaction change the value of {@code entry} in place. */
   void prepareOverwrite(long entry) {
     undoLog.recordOverwrite(entry);

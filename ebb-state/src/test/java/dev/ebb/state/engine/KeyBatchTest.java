@@ -28,7 +28,6 @@ final class KeyBatchTest {
   private final StoreClient client = cluster.addNode(CACHE_BYTES).open(TASK, List.of());
   private final KeyBatch batch = client.store.createKeyBatch();
   private final Map<Integer, Bytes> model = new HashMap<>();
-  private int linkedReadCount;
 
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
@@ -47,7 +46,6 @@ final class KeyBatchTest {
       }
     }
     model.forEach((id, value) -> assertThat(readStored(id)).isEqualTo(value));
-    assertThat(linkedReadCount).isPositive();
   }
 
   @Test
@@ -55,7 +53,7 @@ final class KeyBatchTest {
     client.runTransaction(
         () -> client.store.put(encodeKey(0), new byte[] {1, (byte) 0x82, 9, 5, 1, 2, 9, 6}, 0, 8));
     beginBatch(0);
-    byte[] content = new byte[2 * KeyBatch.COPY_SLACK_BYTES];
+    byte[] content = new byte[Cells.MAX_CONTENT_BYTES];
 
     assertThat(batch.tryOverwriteCell(0, createCell(1, 9, 7, 7))).isFalse();
     assertThat(batch.tryOverwriteCell(0, createCell(2, 9, 7))).isFalse();
@@ -115,7 +113,7 @@ final class KeyBatchTest {
             writes.put(row, changeRow(index, expected, random));
           }
           int target = ROW_COUNT + 2 * row + (random.nextInt(8) == 0 ? 1 : 0);
-          assertLinkedRead(index, link, target);
+
           batch.updateLink(index, link, encodeKey(target), random.nextInt(3000));
           assertThat(client.getNow(encodeKey(target))).isEqualTo(model.get(target));
           if (random.nextInt(4) == 0) {
@@ -131,19 +129,10 @@ final class KeyBatchTest {
     model.putAll(writes);
   }
 
-  private void assertLinkedRead(int index, int link, int target) {
-    byte[] content = new byte[1000];
-    int length = batch.tryReadLinked(index, link, encodeKey(target), 0, content, content.length);
-    if (length != KeyBatch.NOT_CACHED) {
-      linkedReadCount++;
-      assertThat(new Bytes(content, 0, length)).isEqualTo(model.get(target));
-    }
-  }
-
   private Bytes changeRow(int index, Bytes expected, SplittableRandom random) {
     int length = batch.tryOpenCachedValue(index);
     length = length == KeyBatch.NOT_CACHED ? batch.openValue(index) : length;
-    byte[] content = new byte[length + KeyBatch.COPY_SLACK_BYTES];
+    byte[] content = new byte[length];
     batch.copyRange(0, length, content, 0);
     assertThat(new Bytes(content, 0, length)).isEqualTo(expected);
 
