@@ -40,7 +40,10 @@ final class StandbyPlacement {
   private static final int MAX_PENDING_COUNT = 8;
 
   /** An owner of many tasks has small ones, and seeds that many times more of them at once. */
-  private static final int MAX_SEED_ROUND_COUNT = 16;
+  private static final int MAX_SEED_ROUND_COUNT = 12;
+
+  /** A pass visits every task, so with a multiple of this many, calls are skipped. */
+  private static final int TASKS_PER_CALL = 3000;
 
   /** After this time without a ready standby, a task tries another worker. */
   private static final long READY_TIMEOUT_NANOS = Duration.ofSeconds(60).toNanos();
@@ -55,11 +58,12 @@ final class StandbyPlacement {
   private final OwnershipTable ownerships;
   private final Reports reports;
   private final BiConsumer<Incarnation, ControlMessage> sender;
-  private final Map<TaskId, Assignment> assignments = new TreeMap<>();
+  private final Map<TaskId, Assignment> assignments = new HashMap<>();
   private final Map<TaskId, Incarnation> lastOwners = new HashMap<>();
   private final Map<Incarnation, Long> changeNanosByWorker = new HashMap<>();
   private final Map<Incarnation, Set<Route>> readyByWorker = new LinkedHashMap<>();
   private final Map<Incarnation, AssignStandbys> sentMessages = new HashMap<>();
+  private int callCount;
 
   StandbyPlacement(
       EventLoop loop,
@@ -105,6 +109,10 @@ final class StandbyPlacement {
    */
   void assignStandbys(
       Map<TaskId, NodeId> placement, Function<TaskId, @Nullable NodeId> migrationTargets) {
+    if (++callCount < ownerships.getRecords().size() / TASKS_PER_CALL) {
+      return;
+    }
+    callCount = 0;
     readyByWorker.keySet().removeIf(membership::isFenced);
     sentMessages.keySet().removeIf(membership::isFenced);
     var routesByOwner = new LinkedHashMap<Incarnation, List<Route>>();

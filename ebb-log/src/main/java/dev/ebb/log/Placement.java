@@ -11,9 +11,11 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Chooses the replicas of one node's log: the node and its successors on a ring of all members. The
@@ -33,6 +35,7 @@ public final class Placement {
       List.of(NodeDescriptor::getZoneName, NodeDescriptor::getMachineName);
 
   private final List<Member> ring;
+  private final Map<Incarnation, Member> membersByIncarnation = new HashMap<>();
   private final Set<String> zones;
   private final Predicate<Member> isAvoided;
 
@@ -49,6 +52,7 @@ public final class Placement {
     var hostRanks = new HashMap<String, Integer>();
     var slots = new ArrayList<Slot>();
     for (Member member : members.stream().sorted(BY_STRIDED_ID).toList()) {
+      membersByIncarnation.put(member.getIncarnation(), member);
       String host = member.descriptor().getMachineName();
       int hostRank =
           hostRanks.computeIfAbsent(
@@ -129,17 +133,16 @@ public final class Placement {
   }
 
   private boolean hasStableNode(List<Incarnation> replicas) {
-    return ring.stream()
-        .anyMatch(member -> !isPreemptible(member) && replicas.contains(member.getIncarnation()));
+    return findMembers(replicas).anyMatch(member -> !isPreemptible(member));
   }
 
   private long countDomains(List<Incarnation> replicas, Function<NodeDescriptor, String> domain) {
-    return ring.stream()
-        .map(Member::descriptor)
-        .filter(node -> replicas.contains(node.incarnation()))
-        .map(domain)
-        .distinct()
-        .count();
+    return findMembers(replicas).map(Member::descriptor).map(domain).distinct().count();
+  }
+
+  private Stream<Member> findMembers(List<Incarnation> replicas) {
+    return replicas.stream()
+        .flatMap(replica -> Stream.ofNullable(membersByIncarnation.get(replica)));
   }
 
   /** Ranks, worst first: only preemptible nodes, a shared zone, a shared host, a non-worker. */

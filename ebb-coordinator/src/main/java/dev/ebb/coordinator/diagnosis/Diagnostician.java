@@ -158,7 +158,8 @@ public final class Diagnostician {
     return new Diagnosis(
         estimateOfferedRate(nowMs),
         reports.values().stream()
-            .mapToDouble(each -> each.computeTaskRate(_ -> true, TaskReport::ingressRecords))
+            .mapToDouble(
+                each -> each.computeChainRate(_ -> true, RecentReports.ChainTotals::ingressRecords))
             .sum(),
         computeDelayMs(nowMs),
         findOldestRecord(nowMs).orElse(null),

@@ -2,14 +2,13 @@ package dev.ebb.coordinator.diagnosis;
 
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.TaskId;
-import dev.ebb.cluster.control.TaskReport;
 import dev.ebb.cluster.trace.TaskDiagnostics;
 import dev.ebb.coordinator.diagnosis.Diagnosis.HotKey;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
+import java.util.function.IntPredicate;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 
@@ -30,13 +29,14 @@ final class HotKeys {
   private double chainCores;
 
   HotKeys(Map<NodeId, RecentReports> reportsByNode, int chain, long latencyLimitMs) {
-    Predicate<TaskId> isInChain = task -> task.chain() == chain;
+    IntPredicate isInChain = other -> other == chain;
     for (Map.Entry<NodeId, RecentReports> entry : reportsByNode.entrySet()) {
       RecentReports reports = entry.getValue();
-      chainRate += reports.computeTaskRate(isInChain, TaskReport::processedRecords);
-      chainCores += reports.computeTaskRate(isInChain, TaskReport::executionNanos) / 1e9;
+      chainRate += reports.computeChainRate(isInChain, RecentReports.ChainTotals::processedRecords);
+      chainCores +=
+          reports.computeChainRate(isInChain, RecentReports.ChainTotals::executionNanos) / 1e9;
       for (TaskDiagnostics task : reports.getLatest().traces().tasks()) {
-        if (isInChain.test(task.task())) {
+        if (task.task().chain() == chain) {
           boolean isLate = task.isThrottling() || task.oldestInputAgeMs() > latencyLimitMs;
           for (TaskDiagnostics.KeyLoad key : task.hotKeys()) {
             candidates.add(
@@ -86,6 +86,9 @@ final class HotKeys {
     return key.cores() >= MIN_LIMITING_CORES
         && key.cores()
             >= MIN_LIMITING_SHARE
-                * Math.min(1, worker.computeTaskRate(_ -> true, TaskReport::executionNanos) / 1e9);
+                * Math.min(
+                    1,
+                    worker.computeChainRate(_ -> true, RecentReports.ChainTotals::executionNanos)
+                        / 1e9);
   }
 }

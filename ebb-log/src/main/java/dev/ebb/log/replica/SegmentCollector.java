@@ -23,12 +23,19 @@ import java.util.function.Predicate;
 final class SegmentCollector implements AutoCloseable {
   private static final Duration PERIOD = Duration.ofSeconds(2);
 
+  /** All replicas ask one leader, so those of a large cluster skip periods. */
+  private static final int MEMBERS_PER_PERIOD = 64;
+
+  private static final int MAX_PERIOD_COUNT = 10;
+
   private final EventLoop loop;
   private final SegmentTable segments;
   private final EventLoop metadataLoop;
   private final MetadataClient metadata;
   private final Set<Incarnation> pendingWriters = new HashSet<>();
   private final Cancellable timer;
+  private volatile int memberCount;
+  private int skippedPeriodCount;
 
   SegmentCollector(
       EventLoop loop, SegmentTable segments, EventLoop metadataLoop, MetadataClient metadata) {
@@ -45,6 +52,10 @@ final class SegmentCollector implements AutoCloseable {
   }
 
   private void queryLogs() {
+    if (++skippedPeriodCount < Math.min(memberCount / MEMBERS_PER_PERIOD, MAX_PERIOD_COUNT)) {
+      return;
+    }
+    skippedPeriodCount = 0;
     for (SegmentId segment : segments.listSegments()) {
       Incarnation writer = segment.writer();
       if (pendingWriters.add(writer)) {
@@ -60,6 +71,7 @@ final class SegmentCollector implements AutoCloseable {
 
   /** Runs on {@link #metadataLoop}, and gives a test for the segment numbers of {@code writer}. */
   private CompletableFuture<Predicate<Long>> findGarbage(Incarnation writer) {
+    memberCount = metadata.getMembers().size();
     return metadata
         .describeLog(writer)
         .thenCompose(

@@ -57,6 +57,7 @@ public final class LogWriter implements AutoCloseable {
   private long durableEndIndex;
   private long unacknowledgedBytes;
   private long lastPlanNanos;
+  private boolean haveMembersChanged = true;
   private boolean isClosed;
 
   /**
@@ -130,6 +131,7 @@ public final class LogWriter implements AutoCloseable {
   /** Moves away from the replicas that are now draining or fenced, and makes use of new ones. */
   public void onMembersChanged() {
     placement = null;
+    haveMembersChanged = true;
     updatePlan();
   }
 
@@ -192,7 +194,11 @@ public final class LogWriter implements AutoCloseable {
           case FENCED -> false;
         };
     lastPlanNanos = loop.getNanoTime();
-    newMembers.update(metadata.getMembers(), lastPlanNanos);
+    if (haveMembersChanged) {
+      haveMembersChanged = false;
+      newMembers.update(metadata.getMembers(), lastPlanNanos);
+    }
+    newMembers.setTime(lastPlanNanos);
     spares.setPlan(
         needsSpares ? SparePlan.planReplicaSets(getPlacement(), self, peers) : List.of());
     advance();

@@ -35,6 +35,10 @@ public final class NewMembers {
     activationNanos = updated;
   }
 
+  public void setTime(long newNanos) {
+    nowNanos = newNanos;
+  }
+
   public boolean shouldAvoid(Member member) {
     return isNew(member.getIncarnation()) && !isNew(writer);
   }

@@ -25,6 +25,7 @@ final class MemoryManager {
   private final long maxPinnedBytes;
   private final List<CachedTaskStore> stores = new ArrayList<>();
   private long uncheckedBytes;
+  private long mergeBacklog;
   private boolean isOverLimit;
 
   MemoryManager(SharedCache cache, long cacheBytes) {
@@ -58,8 +59,9 @@ final class MemoryManager {
     return isOverLimit;
   }
 
+  /** Returns the longest backlog of any store, as of the last {@link #enforceBudget}. */
   long getMergeBacklog() {
-    return stores.stream().mapToLong(CachedTaskStore::getMergeBacklog).max().orElse(0);
+    return mergeBacklog;
   }
 
   void enforceBudgetIfGrown() {
@@ -88,7 +90,9 @@ final class MemoryManager {
     spillStores();
     cache.evictEntries();
     long pinnedBytes = 0;
+    mergeBacklog = 0;
     for (CachedTaskStore store : stores) {
+      mergeBacklog = Math.max(mergeBacklog, store.getMergeBacklog());
       pinnedBytes += store.getPinnedBytes();
     }
     isOverLimit = pinnedBytes > maxPinnedBytes;

@@ -61,9 +61,9 @@ public final class BacklogLimit {
     }
   }
 
-  /** Returns whether further ticks without a queue or a congestion would change nothing. */
-  public boolean isRelaxed() {
-    return !isActive && windowRecordCount == MAX_WINDOW_RECORDS;
+  /** Returns whether the input has recovered fully from the last congestion. */
+  public boolean isWindowOpen() {
+    return windowRecordCount == MAX_WINDOW_RECORDS;
   }
 
   public boolean isReachedBy(long queuedRecordCount) {

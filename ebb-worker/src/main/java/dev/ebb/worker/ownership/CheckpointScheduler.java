@@ -32,6 +32,9 @@ final class CheckpointScheduler {
    */
   private static final long MAX_TOTAL_REPLAY_NANOS = Duration.ofSeconds(10).toNanos();
 
+  /** Bounds the share of a core that the rounds of many small tasks take. */
+  private static final long MIN_INTERVAL_NANOS_PER_TASK = Duration.ofMillis(20).toNanos();
+
   private static final Duration CAPTURE_TIMEOUT = Duration.ofMillis(500);
   private static final long CAPTURE_COST_NANOS = Duration.ofMillis(1).toNanos();
   private static final long BLOCK_END_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
@@ -50,6 +53,8 @@ final class CheckpointScheduler {
   private final ScanPacer scans = new ScanPacer();
   private long roundCount;
   private long startNanos;
+  private boolean isRequestingCaptures;
+  private long lastRequestNanos;
   private long memberChangeNanos;
 
   /** Shortens the intervals, which spreads the rounds of workers that started together. */
@@ -97,7 +102,7 @@ final class CheckpointScheduler {
     if (isScanDue) {
       checkpointers.removeIf(checkpointer -> checkpointer.getOwnedTask().isClosed());
     }
-    if (nowNanos - startNanos > BLOCK_END_TIMEOUT_NANOS) {
+    if (!isRequestingCaptures && nowNanos - lastRequestNanos > BLOCK_END_TIMEOUT_NANOS) {
       awaitedTasks.clear();
     }
     closeRoundIfCaptured();
@@ -134,6 +139,8 @@ final class CheckpointScheduler {
         || totalReplayNanos > MAX_TOTAL_REPLAY_NANOS) {
       dueNanos = Math.min(dueNanos, MIN_INTERVAL_NANOS);
     }
+    dueNanos =
+        Math.clamp(checkpointers.size() * MIN_INTERVAL_NANOS_PER_TASK, dueNanos, maxIntervalNanos);
     return canStart && nowNanos - startNanos >= intervalFactor * dueNanos;
   }
 
@@ -143,6 +150,7 @@ final class CheckpointScheduler {
     BackgroundJob job = worker.background().createJob(Priority.CHECKPOINT);
     job.setDeadline(CAPTURE_TIMEOUT, checkpointers.size() * CAPTURE_COST_NANOS);
     awaitedTasks.addAll(checkpointers);
+    isRequestingCaptures = true;
     submitCaptures(job, listCheckpointers().iterator());
   }
 
@@ -154,7 +162,9 @@ final class CheckpointScheduler {
           do {
             requestCapture(remaining.next());
           } while (remaining.hasNext() && worker.loop().getNanoTime() - endNanos < 0);
-          if (remaining.hasNext()) {
+          lastRequestNanos = worker.loop().getNanoTime();
+          isRequestingCaptures = remaining.hasNext();
+          if (isRequestingCaptures) {
             submitCaptures(job, remaining);
           }
         });

@@ -306,14 +306,18 @@ public final class Task {
         inbox.open(nowMs);
       }
       services.groupCommit().onEmptyBlockOpened(this, isSource());
-    } else if (ingress.canAdmitBatch()) {
+    } else {
       sleepIfIdle(nowMs);
     }
   }
 
-  /** Returns false if the task needs the tick at {@code nowMs}. */
-  boolean trySkipTick(long nowMs) {
-    if (nowMs >= sleepEndMs) {
+  /**
+   * Returns false if the task needs the tick at {@code nowMs}.
+   *
+   * @param isDisrupted whether the worker holds producers back, which some tasks must record
+   */
+  boolean trySkipTick(long nowMs, boolean isDisrupted) {
+    if (nowMs >= sleepEndMs || (isDisrupted && tracksProducers)) {
       return false;
     }
     skippedTickMs = nowMs;
@@ -324,7 +328,12 @@ public final class Task {
   void wakeUp() {
     if (sleepEndMs != 0) {
       sleepEndMs = 0;
-      stalls.recordIdleTime(skippedTickMs);
+      if (skippedTickMs != 0) {
+        stalls.recordIdleTime(skippedTickMs);
+        outbox.advanceTime(skippedTickMs);
+        backlogLimit.recordQueueDelay(0, skippedTickMs);
+        skippedTickMs = 0;
+      }
     }
   }
 
@@ -336,11 +345,11 @@ public final class Task {
         && ingress.isEmpty()
         && !calls.hasQueues()
         && !tableFlusher.hasRequests()
-        && !outbox.isThrottling()
+        && !(outbox.isThrottling() && outbox.getSizeBytes() > 0)
         && !outbox.isRetainingSlices()
-        && backlogLimit.isRelaxed()
+        && backlogLimit.isWindowOpen()
         && !(tracksProducers && stalls.hasUnloggedDisconnection())
-        && stalls.wasAvailable()
+        && (stalls.wasAvailable() || !tracksProducers)
         && inbox.readTimeMs(nowMs) == nowMs) {
       // The tasks that fell asleep together must not wake together.
       long maxEndMs = nowMs + MAX_SLEEP_MS - (id.shard() * 100L) % (MAX_SLEEP_MS / 2);

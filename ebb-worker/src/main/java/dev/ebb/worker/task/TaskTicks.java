@@ -9,7 +9,7 @@ import java.util.List;
  * input, so a tick reads one field of it, and not dozens of objects outside the CPU's cache.
  */
 public final class TaskTicks {
-  /** A longer step of the clock is a pause or a jump, which each task must record. */
+  /** A longer step of the clock is a pause or a jump, which holds producers back. */
   private static final long MAX_STEP_MS = 400;
 
   private final TaskServices services;
@@ -36,14 +36,14 @@ public final class TaskTicks {
 
   public void tick(long nowMs) {
     boolean isDisrupted =
-        nowMs < lastTickMs
-            || nowMs > lastTickMs + MAX_STEP_MS
+        nowMs > lastTickMs + MAX_STEP_MS
             || services.isIsolated().getAsBoolean()
             || !services.groupCommit().hasCapacity();
+    boolean hasClockJumpedBack = nowMs < lastTickMs;
     lastTickMs = nowMs;
     boolean hasClosedTask = false;
     for (Task task : tasks) {
-      if (isDisrupted || !task.trySkipTick(nowMs)) {
+      if (hasClockJumpedBack || !task.trySkipTick(nowMs, isDisrupted)) {
         if (task.isClosed()) {
           hasClosedTask = true;
         } else {
