@@ -493,11 +493,12 @@ public final class Task {
    * @param mayDefer whether a nearly idle task may leave them to a later report
    */
   public TaskReport takeReport(boolean mayDefer) {
-    if (mayDefer
-        && idleReport != null
-        && sleepEndMs != 0
-        && execution.getExecutionNanos() - reportedExecutionNanos < MAX_DEFERRED_EXECUTION_NANOS) {
-      return idleReport;
+    if (mayDefer && idleReport != null && sleepEndMs != 0) {
+      // The leader would take a source's reports without records for blocked producers.
+      long maxNanos = isSource() ? 0 : MAX_DEFERRED_EXECUTION_NANOS;
+      if (execution.getExecutionNanos() - reportedExecutionNanos <= maxNanos) {
+        return idleReport;
+      }
     }
     long processedRecords = execution.takeRecordCount();
     long executionNanos = execution.getExecutionNanos();
