@@ -94,15 +94,10 @@ public final class Deduplication<K, T> {
         TimeBuffer.create("ids", ids.codec));
   }
 
-  /** Its state expires as a join's does, so a pause between two duplicates does not count. */
+  /** Its state expires by the task's time. The clock of joins lags, which would drop records. */
   record ArrivalDeduplicator<K, T, I>(
       Function<T, I> idSelector, MapState.Descriptor<I, Boolean> seen)
-      implements KeyedProcessFunction<K, T, T>, Stage.JoinProvider {
-    @Override
-    public boolean isJoin() {
-      return true;
-    }
-
+      implements KeyedProcessFunction<K, T, T> {
     @Override
     public void process(T record, KeyedContext<K, T> context) {
       I id = idSelector.apply(record);

@@ -9,6 +9,11 @@ interface EventTimeFunction<K, I, O> extends KeyedProcessFunction<K, I, O>, Stag
     return true;
   }
 
+  @Override
+  default boolean rejectsByRecordTime() {
+    return !(this instanceof Stage.WindowProvider);
+  }
+
   /** Returns the side outputs of late records, each of which needs a reader. */
   List<OutputTag<?>> listLateTags();
 }

@@ -47,15 +47,18 @@ public record Stage(
     /** See {@link Stage#describeTiming}. */
     String describeTiming();
 
+    /** Returns whether it is no window, and rejects records by their own times as late. */
+    default boolean rejectsByRecordTime() {
+      return false;
+    }
+
     /** Returns how far the event times in its outputs may precede the watermark. */
     default long getOutputDelayMs() {
       return 0;
     }
   }
 
-  /**
-   * The function of a {@link KeyedProcess} whose state may expire as in {@link KeyedStream#join}.
-   */
+  /** The function of a {@link KeyedProcess} that may be a {@link KeyedStream#join}. */
   public interface JoinProvider {
     boolean isJoin();
   }
@@ -148,6 +151,13 @@ public record Stage(
       return provider.describeTiming();
     }
     return usesEventTime() ? "event time" : "task time";
+  }
+
+  /** See {@link TimingProvider#rejectsByRecordTime}. */
+  public boolean rejectsByRecordTime() {
+    return operation instanceof KeyedProcess(Object function)
+        && function instanceof TimingProvider provider
+        && provider.rejectsByRecordTime();
   }
 
   /** See {@link TimingProvider#getOutputDelayMs}. */

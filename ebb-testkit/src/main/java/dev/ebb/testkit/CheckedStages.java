@@ -137,6 +137,11 @@ final class CheckedStages {
     }
 
     @Override
+    public boolean rejectsByRecordTime() {
+      return stage.rejectsByRecordTime();
+    }
+
+    @Override
     public long getOutputDelayMs() {
       return stage.getOutputDelayMs();
     }

@@ -150,7 +150,7 @@ class EventTimeOperatorsTest {
   }
 
   @Test
-  void dropsDuplicateThatPauseHasDelayed() {
+  void endsPeriodOfDeduplicationWhileInputIsUnconfirmed() {
     var cluster =
         new ManualCluster(
             1,
@@ -167,7 +167,39 @@ class EventTimeOperatorsTest {
     cluster.sendTexts(SOURCE, List.of("a 2 x"));
     cluster.runUntilIdle();
 
-    assertThat(cluster.getTexts("out")).containsExactly("a 1 x");
+    assertThat(cluster.getTexts("out")).containsExactly("a 1 x", "a 2 x");
+  }
+
+  @Test
+  void joinsWindowResultsByTheirStarts() {
+    try (TestDriver driver =
+        TestDriver.startStages(
+            pipeline -> {
+              var counts =
+                  readWindows(pipeline).aggregate("count", _ -> 1L, Long::sum, Codecs.LONG);
+              sinkTexts(
+                  counts
+                      .intervalJoin(
+                          counts,
+                          count -> count.window().startMs(),
+                          count -> count.window().startMs())
+                      .between(ofMillis(100), ofMillis(100))
+                      .innerJoin(
+                          "join",
+                          (left, right) -> left.value() + ">" + right.value(),
+                          Codecs.STRING));
+            })) {
+      List.of(
+              "a 10 x",
+              formatWatermark(50),
+              "a 110 x",
+              "a 120 x",
+              formatWatermark(150),
+              formatWatermark(200))
+          .forEach(text -> driver.sendText("in", text));
+
+      assertThat(driver.takeTexts("out")).containsExactly("1>2");
+    }
   }
 
   @Test

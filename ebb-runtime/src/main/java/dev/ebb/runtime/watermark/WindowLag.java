@@ -49,7 +49,8 @@ public final class WindowLag {
   }
 
   /**
-   * Returns the longest gap of the sessions that are the next windows after {@code stage}, or 0.
+   * Returns the longest gap of the sessions that are the next windows after {@code stage}, or 0. A
+   * join or a deduplication in event time counts as a session with a gap of 1 ms.
    */
   private static long findNextSessionGapMs(Stage stage, StageGraph graph) {
     long[] gapsByStage = new long[graph.getStages().size()];
@@ -57,7 +58,10 @@ public final class WindowLag {
       if (graph.carriesEventTime(edge)) {
         long gapMs =
             switch (edge.target().findWindows()) {
-              case null -> gapsByStage[edge.target().index()];
+              case null ->
+                  Math.max(
+                      gapsByStage[edge.target().index()],
+                      edge.target().rejectsByRecordTime() ? 1 : 0);
               case Windows.Sliding _ -> 0;
               case Windows.Sessions sessions -> sessions.gapMs();
             };
