@@ -100,7 +100,7 @@ The medians' ratio is 1.02, within the release's range. So the gain on one threa
   `FaultyCallbackTest` missed the results of three such calls.
 - Writes in place reach the changelog one by one, where the batch's copy had merged them. `ChangelogBuffer` now keeps the last write of each key, for all kinds of state.
 
-## What is left
+## What the first pass left
 
 The target of halving the cost is missed. In the last profile, of 2,240 ns, the engine's share against the prototype's at the same speed was about:
 
@@ -113,3 +113,82 @@ The target of halving the cost is missed. In the last profile, of 2,240 ns, the 
 Codecs that read native memory at fixed offsets would gain an estimated 50 ns, as a second implementation of the row layout. Skipping the
 shard hash for a key that has a row would gain 20 ns, but would make a record's route depend on the cache after a change of the key's text.
 In a cluster whose state was about twice its cache, cold reads took 2% of the CPU time, and eviction less than 0.5%, so neither was changed.
+
+## A second pass
+
+The target was 0.55 of the third release's time. **It is missed.** The method is as above, and all output totals were equal.
+
+| Fleet, against the third release | Three runs |
+| --- | --- |
+| Before this pass | 0.89; 0.86; 0.87 |
+| After it, in two JVMs per run | 0.82, 0.83; 0.80, 0.81; 0.80, 0.81 |
+| The prototype | 0.45; 0.43; 0.43 |
+
+A second pipeline has string keys, JSON formats as codecs, two keyed stages and a JSON sink. In one run with two JVMs of each build, it took
+0.80 and 0.81 after this pass, against 1 and 0.93 before it. The fleet's cluster was not timed for these changes alone.
+
+### Where the difference is
+
+The engine and the prototype took turns on one busy CPU under a profiler, late in this pass.
+
+| Part, ns per event | Engine | Prototype |
+| --- | --- | --- |
+| JSON, geometry, the fences' loads and the stages' other code | 679 | 636 |
+| LZ4, and the records' headers and objects | 223 | 85 |
+| Waiting for rows and blobs, and finding rows | 226 | 119 |
+| Three reads, one write, `getState` and the commit | 305 | 86 |
+| The blob read, and maps | 188 | 100 |
+| Loops, `emit`, size estimates and hints | 231 | 61 |
+| Keys, routing and encoding handoffs | 189 | 78 |
+| Packing, unpacking and decoding handoffs | 274 | 155 |
+| Packing for the log | 107 | 49 |
+| `combine`, sinks, timers and the rest | 195 | 86 |
+| Total | 2,615 | 1,453 |
+
+No part has a fifth of the difference. Even the same LZ4 call takes 107 ns against 72, so the engine's larger use of the CPU's caches seems to slow all code.
+
+### Each change by itself
+
+Two JVMs of one build differ by up to 5%, which hides any one change. So a throwaway switch selected one of 13 variants for each interval of 16,000 events
+within one JVM. A variant without any change differed by 0.2% and 0.4%.
+
+| Change | Gain: fleet; strings | Kept |
+| --- | --- | --- |
+| A short row's cell is found and copied in one call, at its address | 2.6%; 1.3% | yes |
+| A batch's handoffs are encoded into one buffer with one checksum update, and a batch of local records is passed on whole | 2.1%; 2.8% | yes |
+| A run of one link's handoffs is decoded in one loop | 0.7%; 0.4% | yes |
+| A copy takes only the cell's bytes. Blocks of 32 bytes reached into a line that no prefetch had loaded. | 0; 1.3% | yes, it is less code |
+| The cache tries the entry that it found last, since a write often follows a read | -0.5%; 1.1% | yes, for maps and timers |
+| A linked blob is read without a second comparison of its key | 0.5% | no |
+| The next record's row and blob are loaded one call ahead | 0 | no |
+| Batches of 170, 128 and 85 records | 0, -0.7%, -1.5% | no |
+| `Unsafe.copyMemory` for cells and blob reads | -1% to 0 | no |
+
+These were compared between JVMs, or not by themselves.
+
+| Change | Result | Kept |
+| --- | --- | --- |
+| `MaxTrivialSize=20`. The disassembly had calls of `Unsafe.convEndian` and `NativeMemory.getLong`. | 0.90 in one run, 0.98 and 0.99 in another, for 0.3 to 1.3 s more of C2 | yes |
+| Without the `Tier2` and `Tier3` options, after that | 0.94 and 0.98, for 3 s more of C2 | no |
+| The JDK's inlining limits, after that | 0.97 and 0.98, for 6 to 9 s more of C2 | no |
+| AVX2 only, and other distances and instructions for allocation prefetches | none. Without those prefetches it is 1.11. | no |
+| Small integer keys hashed in registers; padded nulls and nested codecs without a receiver check; narrow numbers packed in groups; JSON values skipped without a conversion | not isolated | yes |
+| After a speculation that found no further miss, only a batch's second miss starts one. It had taken 1.7% of a cluster's CPU. | not measured | yes |
+
+The same switch removed each guarantee, which bounds what any redesign of it could gain.
+
+| Removed | Gain: fleet; strings |
+| --- | --- |
+| The check at `emit` | 1.9%; 0.5% |
+| Size estimates | 2.0%; 1.0% |
+| The undo log's copy | 1.0%; 1.7% |
+| The store's commit, other than the cache's | 1.6%; none |
+| All encoding and packing for the log | 4.9%; 12.8% |
+
+So checks by type and an undo per batch were not built. Nor were codecs on native memory, or rows as handoffs.
+
+### Wrong guesses of this pass
+
+- **That the profile shows what a part costs.** It gave the check at `emit` 2.5%, and the first load of a row 1.1%. Loading that row earlier gained nothing.
+- **That failed store forwarding explains the cost of a cell's copy.** Three added failures per event cost 1.5%, and three added forwarded loads 1.3%. One more line from memory per event costs 0.7%.
+- **That any number of variants can take turns.** With 6 or 9, the `combine` stages' flush in every third interval added 4% to each third variant. The number must be prime to that period.

@@ -53,6 +53,22 @@ Memory, recovery time and the delay of acknowledgements were not measured; `Stat
 What remains is mostly waits for memory. A random mapping of a large map is three dependent cache misses, which only `prefetchState` can overlap.
 The timer stage makes two calls per record, and setting a timer is a quarter of its time. The compiler took a fifth of the CPU from about 15 to 35 s of load.
 
+### Paged timers
+
+Firing a paged timer decoded the key's six other timers twice, encoded them once, read its page twice and read the clock twice. The count of paged
+timers now leads the cell, whose rest is decoded on demand. A wakeup that has fired its timer reads nothing more, the clock is read every 32 calls,
+and a written or absent entry starts no read-ahead. These were built together.
+
+| `bench records`, 30 s of warm-up and 15 s, on a busy machine | CPU-µs per record |
+| --- | --- |
+| `timer` before, in turn with the next row | 4.13; 5.68; 3.73 |
+| `timer` after | 3.19; 4.07; 3.79 |
+| `digest` after | 0.83; 0.77 |
+| `sliding` after, one run | 2.03 |
+
+Two pairs gained a quarter and one nothing. A timer costs 4.0 to 5.1 times a plain value, so its target of 2.5 is still missed.
+The sliding window's 2.5 is one run, and one under a profiler on an overloaded machine took 6.3 µs before these changes.
+
 ## Costs
 
 - A key that is absent from a cold map now costs a read of its bucket. A Bloom filter used to answer.
