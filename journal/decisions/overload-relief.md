@@ -1,5 +1,7 @@
 # Moves off an overloaded worker
 
+**Removed**, since it [gained nothing](#the-last-comparison). Commit `0e08a753` has the last version.
+
 **Problem.** On shared VMs, 61% of a run's late alerts came from six episodes in which one worker was behind for over 3 s. The planner averages over a minute, and reacts to saturation after 3 s.
 A move to a task standby takes 50 to 100 ms, also under [noise](replayed-noise.md), so a faster decision could pay.
 
@@ -26,9 +28,23 @@ The runs of the last two rows replayed the recorded trace from 38 or 45 s after 
   Each move thus caused the next overload. The source now keeps its store as the standby.
 - **A failover looks like an overload** of every survivor, and moves then made it [longer](../bugs/tasks/k15-stall-after-failover.md).
 
-The third policy is [the documented one](../../docs/coordination.md#overloads). It moves a task only to a host of its chain, needs a gap of 0.1 after the move, counts a queue for at most 0.15, and leaves each worker alone for 2 s.
+The third policy moves a task only to a host of its chain, needs a gap of 0.1 after the move, counts a queue for at most 0.15, and leaves each worker alone for 2 s.
 
 ## The planner
 
 Its means would take a relieved worker for an underloaded one. Blocking moves to that worker only postpones the return, and restarting its means makes the planner act on the peak. So the move shifts the two residuals by at most
 the task's load, until the planner sees the two workers as equal. The shifts cancel out, so they buy no worker.
+
+## The last comparison
+
+Eight workers ran 680,000/s at a noise gain of 2, 0.66 to 0.71 busy, on a 32-core AMD EPYC VM beside a second cluster. The two builds took turns, each pair with one seed, and every answer was correct.
+
+| Three runs of seven windows | Without | With policy 3 |
+| --- | --- | --- |
+| Late windows | 5; 1; 2 | 4; 4; 5 |
+| Worst p99 | 821; 385; 378 ms | 508; 405; 486 ms |
+| Its moves | | 6; 4; 9 |
+| Events per CPU-second | 240,000; 270,000; 267,000 | 263,000; 251,000; 257,000 |
+
+The host held back the first run without it, by 27 s of CPU waits against at most 3 s. Most late windows have a p99 of 300 to 500 ms, from noise that passes before a move could end.
+The [failovers](failover-with-standbys.md#at-full-size) of the second cluster were no shorter with it. A lasting slowdown is now left to the planner.

@@ -66,7 +66,6 @@ final class Leader implements Sessions.WorkerListener, AutoCloseable {
   private final HistoryVerifier verifier;
   private final MetadataRecovery metadataRecovery;
   private final MigrationScheduler migrations;
-  private final OverloadRelief relief;
   private final Provisioning provisioning;
   private final Scaler scaler;
   private final OperatorService operatorService;
@@ -136,9 +135,6 @@ final class Leader implements Sessions.WorkerListener, AutoCloseable {
             verifier::isInUploadedSnapshot);
     detector.setFailureListener(this::prepareFailover);
     migrations = new MigrationScheduler(loop, state, reports, sessions::send);
-    relief =
-        new OverloadRelief(
-            loop, state.getOwnerships(), reports, migrations, standbys::findReadyStandby);
     provisioning =
         new Provisioning(
             loop, membership, proposer, environment.provisioner(), sessions::isConnected);
@@ -197,7 +193,6 @@ final class Leader implements Sessions.WorkerListener, AutoCloseable {
     sessions.broadcastConnectors();
     commands.forEach(this::announceAllocation);
     monitor.recordChanges(commands, changes);
-    relief.recordChanges(commands, changes.routes());
     boolean haveMembersChanged = !changes.members().isEmpty();
     if (haveMembersChanged) {
       changes.members().forEach(detector::watch);
@@ -288,11 +283,6 @@ final class Leader implements Sessions.WorkerListener, AutoCloseable {
   @Override
   public void onMigrationAborted(ControlMessage.MigrationAborted abort) {
     migrations.recordAbort(abort);
-  }
-
-  @Override
-  public void onOverloaded(Incarnation worker, Duration queueDelay) {
-    relief.relieveWorker(worker, queueDelay);
   }
 
   @Override
@@ -451,7 +441,6 @@ final class Leader implements Sessions.WorkerListener, AutoCloseable {
         placement,
         migrationTargets,
         standbyNodes,
-        relief.takeMoves(),
         state.getRateHistory(),
         state.getUnitCosts());
   }

@@ -67,7 +67,7 @@ final class MigrationScheduler {
   /** The most migrations to one worker at a time. */
   private int inboundLimit = MIN_INBOUND_LIMIT;
 
-  private record Move(Route source, Incarnation target, boolean isUrgent) {}
+  private record Move(Route source, Incarnation target) {}
 
   private record Migration(Move move, long attemptId, long deadlineNanos) {}
 
@@ -109,7 +109,7 @@ final class MigrationScheduler {
       NodeId node = placement.get(route.task());
       Incarnation target = node == null ? null : membership.getActiveWorker(node);
       if (target != null && !target.equals(route.owner())) {
-        plannedMoves.add(new Move(route, target, /* isUrgent= */ false));
+        plannedMoves.add(new Move(route, target));
       }
     }
     Comparator<Route> byUrgency =
@@ -177,21 +177,8 @@ final class MigrationScheduler {
     }
   }
 
-  /** Returns whether {@code source} has fewer migrations than it can serve at once. */
-  boolean canStartUrgentMove(Incarnation source) {
-    return migrations.values().stream()
-            .filter(migration -> migration.move().source().owner().equals(source))
-            .count()
-        < (long) OUTBOUND_FACTOR * inboundLimit;
-  }
-
-  boolean isFreeToMove(Route route) {
+  private boolean isFreeToMove(Route route) {
     return !migrations.containsKey(route.task()) && !isBackingOff(route.task()) && isMovable(route);
-  }
-
-  /** Starts a move that is not planned. Its task must be {@link #isFreeToMove free to move}. */
-  void startUrgentMove(Route source, Incarnation target) {
-    startMigration(new Move(source, target, /* isUrgent= */ true));
   }
 
   private void startMigration(Move move) {
@@ -296,7 +283,6 @@ final class MigrationScheduler {
             source.epoch(),
             migration.move().target(),
             migration.attemptId(),
-            getRemainingTime(migration).toMillis(),
-            migration.move().isUrgent()));
+            getRemainingTime(migration).toMillis()));
   }
 }

@@ -27,7 +27,6 @@ final class Reports {
   private final Map<TaskId, Double> taskLoads = new HashMap<>();
   private final Map<Incarnation, Map<String, PeerBytes>> latestTraffic = new HashMap<>();
   private final Map<String, PeerBytes> totalTraffic = new HashMap<>();
-  private final RecentLoads recentLoads = new RecentLoads();
   private long throttledBatches;
   private long discardedRecords;
 
@@ -36,7 +35,6 @@ final class Reports {
   void add(Incarnation worker, WorkerReport report) {
     remove(worker);
     workers.put(worker, report);
-    recentLoads.addReport(worker, report);
     for (TaskReport task : report.tasks()) {
       tasks.put(new Placement(task.task(), worker), task);
       latestByTask.put(task.task(), task);
@@ -70,11 +68,6 @@ final class Reports {
 
   void removeIf(Predicate<Incarnation> isObsolete) {
     workers.keySet().stream().filter(isObsolete).toList().forEach(this::remove);
-    recentLoads.removeWorkers(isObsolete);
-  }
-
-  RecentLoads getRecentLoads() {
-    return recentLoads;
   }
 
   Collection<WorkerReport> getWorkerReports() {

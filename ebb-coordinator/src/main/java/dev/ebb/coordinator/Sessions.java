@@ -90,8 +90,6 @@ final class Sessions implements Receiver<ControlMessage>, FailureDetector.Messen
     void onMigrationAborted(ControlMessage.MigrationAborted abort);
 
     void onStandbysReady(Incarnation worker, List<Route> sources);
-
-    void onOverloaded(Incarnation worker, Duration queueDelay);
   }
 
   private static final class Session {
@@ -277,8 +275,6 @@ final class Sessions implements Receiver<ControlMessage>, FailureDetector.Messen
       case ControlMessage.ClientActivity activity when session.incarnation != null ->
           detector.getClientReachability().recordActivity(session.incarnation, activity);
       case ControlMessage.MigrationAborted abort -> listener.onMigrationAborted(abort);
-      case ControlMessage.Overloaded(long queueDelayMs) when session.incarnation != null ->
-          listener.onOverloaded(session.incarnation, Duration.ofMillis(queueDelayMs));
       case ControlMessage.ReadyStandbys(List<Route> sources) when session.incarnation != null ->
           listener.onStandbysReady(session.incarnation, sources);
       case ControlMessage.Blocked(String call) when session.incarnation != null ->

@@ -13,7 +13,6 @@ import java.util.Map;
  * @param placement the owner of each task that has a live one
  * @param migrations the target of each migration in progress
  * @param standbys the worker of each ready task standby
- * @param urgentMoves those that have started since the previous snapshot
  * @param recordedCosts the latest {@link CostModel#toUnitCosts} of any leader, or an empty map
  */
 public record ClusterSnapshot(
@@ -22,21 +21,12 @@ public record ClusterSnapshot(
     Map<TaskId, NodeId> placement,
     Map<TaskId, NodeId> migrations,
     Map<TaskId, NodeId> standbys,
-    List<UrgentMove> urgentMoves,
     RateHistory rateHistory,
     Map<String, Double> recordedCosts) {
   /** Describes a cluster that has no history and no migrations. */
   public ClusterSnapshot(
       List<WorkerSlot> workers, int startingWorkerCount, Map<TaskId, NodeId> placement) {
-    this(
-        workers,
-        startingWorkerCount,
-        placement,
-        Map.of(),
-        Map.of(),
-        List.of(),
-        RateHistory.EMPTY,
-        Map.of());
+    this(workers, startingWorkerCount, placement, Map.of(), Map.of(), RateHistory.EMPTY, Map.of());
   }
 
   public List<WorkerSlot> listActiveWorkers() {

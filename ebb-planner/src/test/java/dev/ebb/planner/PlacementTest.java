@@ -162,21 +162,6 @@ class PlacementTest {
   }
 
   @Test
-  void undoesUrgentMovesOnlyAfterTheSlowdownHasLongPassed() {
-    int targetId = 5;
-    var cluster = createSteadyCluster(HEAVY, 8, 55_000);
-    List<TaskId> tasks = cluster.getWorker(4).listTasks().subList(0, 4);
-
-    tasks.forEach(task -> cluster.moveUrgently(task, targetId));
-    cluster.runAtRate(20, 55_000);
-    int relievedCount = cluster.getWorker(4).listTasks().size();
-    assertThat(cluster.getWorker(targetId).listTasks()).containsAll(tasks);
-
-    cluster.runAtRate(300, 55_000);
-    assertThat(cluster.getWorker(4).listTasks()).hasSizeGreaterThan(relievedCount);
-  }
-
-  @Test
   void dividesTheWorkersAgainBeforeTheRateRises() {
     var chains = new ArrayList<>(HEAVY.chains());
     chains.set(3, new Workload.Chain(32, 6e6, 1 << 20, Map.of()));

@@ -296,7 +296,6 @@ public final class Worker implements AutoCloseable {
     watchdog.recordTick();
     watermarks.tick();
     standbys.tick();
-    migrations.tick();
     table.tick();
     groupCommit.onTick();
     handoffs.tick();

@@ -101,8 +101,7 @@ final class PrivateCluster {
                   record.epoch(),
                   target.incarnation,
                   /* attemptId= */ record.epoch(),
-                  /* timeoutMs= */ 10_000,
-                  /* isUrgent= */ false);
+                  /* timeoutMs= */ 10_000);
           listeners.forEach(listener -> listener.onMigrationRequested(request));
         });
   }

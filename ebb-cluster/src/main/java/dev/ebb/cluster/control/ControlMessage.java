@@ -110,16 +110,9 @@ public sealed interface ControlMessage {
    *
    * @param attemptId the same in each repeat
    * @param timeoutMs the time left until the owner must abort
-   * @param isUrgent whether the owner is overloaded
    */
-  record Migrate(
-      TaskId task, int epoch, Incarnation target, long attemptId, long timeoutMs, boolean isUrgent)
+  record Migrate(TaskId task, int epoch, Incarnation target, long attemptId, long timeoutMs)
       implements ControlMessage {}
-
-  /**
-   * Asks to move tasks off the sender, whose inputs have waited {@code queueDelayMs} for its CPU.
-   */
-  record Overloaded(long queueDelayMs) implements ControlMessage {}
 
   record MigrationAborted(TaskId task, long attemptId, String reason) implements ControlMessage {}
 

@@ -44,7 +44,6 @@ public final class Estimator {
   private final Map<NodeId, Estimate.Measurement> measurements = new HashMap<>();
 
   private final SpeedEstimator speedEstimator = new SpeedEstimator();
-  private final ReliefCorrections corrections = new ReliefCorrections();
   private final NoiseEstimator noiseEstimator = new NoiseEstimator();
   private final TargetLoadEstimator targetLoad = new TargetLoadEstimator();
 
@@ -87,7 +86,6 @@ public final class Estimator {
     }
     List<Double> executionNanos = traffic.listExecutionNanos();
     updateWork(observations, executionNanos, elapsedSeconds);
-    corrections.advanceTime(elapsedSeconds);
     costEstimator.advanceTime(elapsedSeconds);
     costs = costEstimator.fitCosts(executionNanos);
     Placement placement = createPlacement(snapshot, flushInterval);
@@ -102,9 +100,6 @@ public final class Estimator {
   }
 
   public Estimate createEstimate(long nowNanos, ClusterSnapshot snapshot, Duration flushInterval) {
-    if (!snapshot.urgentMoves().isEmpty()) {
-      corrections.addMoves(snapshot.urgentMoves(), createPlacement(snapshot, flushInterval));
-    }
     Placement placement = createPlacement(snapshot, flushInterval);
     // A failover distorts the rates briefly, but a task can wait for its log without end.
     boolean isFailingOver = hasOrphans(snapshot) && orphanSeconds <= Tuning.TRANSIENT_SECONDS;
@@ -148,7 +143,6 @@ public final class Estimator {
           (node, machine) -> {
             if (machine.isSaturated()) {
               machine.restartMeans();
-              corrections.clearLoad(node);
             }
           });
     }
@@ -339,10 +333,9 @@ public final class Estimator {
                         .toMachine(
                             slot,
                             costs,
-                            corrections.getLoad(slot.node())
-                                + (isFewSaturated && getMachine(slot.node()).isSaturated()
-                                    ? 2 * Tuning.LOAD_TOLERANCE
-                                    : 0)))
+                            isFewSaturated && getMachine(slot.node()).isSaturated()
+                                ? 2 * Tuning.LOAD_TOLERANCE
+                                : 0))
             .toList(),
         TaskProfile::location);
   }

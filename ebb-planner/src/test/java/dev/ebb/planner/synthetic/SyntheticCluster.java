@@ -14,7 +14,6 @@ import dev.ebb.planner.Plan;
 import dev.ebb.planner.Planner;
 import dev.ebb.planner.RateHistory;
 import dev.ebb.planner.ScalingPolicy;
-import dev.ebb.planner.UrgentMove;
 import dev.ebb.planner.WorkerSlot;
 import dev.ebb.planner.control.CostBasedPlanner;
 import java.time.Duration;
@@ -66,7 +65,6 @@ public final class SyntheticCluster {
   private final List<SyntheticTask> tasks = new ArrayList<>();
   private final Deque<Integer> startSeconds = new ArrayDeque<>();
   private final SyntheticProducer producer = new SyntheticProducer();
-  private final List<UrgentMove> urgentMoves = new ArrayList<>();
   private Planner planner;
   private Plan plan;
   private RateHistory rateHistory = RateHistory.EMPTY;
@@ -142,15 +140,6 @@ public final class SyntheticCluster {
     worker.tasks.forEach(task -> task.owner = null);
   }
 
-  /** Moves a task at once and without a plan, as the coordinator does for an overloaded worker. */
-  public void moveUrgently(TaskId id, int targetId) {
-    SyntheticTask task = tasks.stream().filter(each -> each.id.equals(id)).findAny().orElseThrow();
-    urgentMoves.add(new UrgentMove(id, task.owner.node, new NodeId(targetId)));
-    task.owner = getWorker(targetId);
-    distributeTasks();
-    countLinks();
-  }
-
   /** Gives {@code hotTask} the fraction {@code share} of its chain's records. */
   public void concentrateRecords(TaskId hotTask, double share) {
     int otherCount = workload.chains().get(hotTask.chain()).shardCount() - 1;
@@ -203,15 +192,8 @@ public final class SyntheticCluster {
         getPlacement(),
         mapTasks(task -> task.migrationTarget),
         Map.of(),
-        takeUrgentMoves(),
         rateHistory,
         recordedCosts);
-  }
-
-  private List<UrgentMove> takeUrgentMoves() {
-    List<UrgentMove> moves = List.copyOf(urgentMoves);
-    urgentMoves.clear();
-    return moves;
   }
 
   private SortedMap<TaskId, NodeId> mapTasks(

@@ -4,7 +4,6 @@ import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.control.ControlMessage;
 import dev.ebb.cluster.control.Route;
 import dev.ebb.cluster.control.WorkerReport;
-import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.metadata.Member;
 import dev.ebb.worker.ownership.OwnedTask;
 import dev.ebb.worker.ownership.TaskTable;
@@ -28,14 +27,12 @@ public final class Migrations implements AutoCloseable {
   private final TaskTable table;
   private final StandbyFeeds feeds;
   private final Map<TaskId, Attempt> attempts = new LinkedHashMap<>();
-  private final OverloadDetector overloads;
   private boolean isSaturated;
 
   public Migrations(WorkerServices worker, TaskTable table, StandbyFeeds feeds) {
     this.worker = worker;
     this.table = table;
     this.feeds = feeds;
-    overloads = new OverloadDetector(worker.loop().getNanoTime(), worker.loop().getBusyNanos());
   }
 
   /** Starts to move a task, unless the request is stale or a repeat. */
@@ -69,17 +66,7 @@ public final class Migrations implements AutoCloseable {
       attempts.put(request.task(), attempt);
       var migration = new Migration(worker, table, owned, feeds.openFeed(owned, target), attempt);
       attempt.migration = migration;
-      migration.start(Duration.ofMillis(request.timeoutMs()), isSaturated || request.isUrgent());
-    }
-  }
-
-  /** Asks the leader for moves while this worker is overloaded. */
-  public void tick() {
-    EventLoop loop = worker.loop();
-    Duration queueDelay = table.getQueueDelay();
-    if (overloads.checkLoad(
-        loop.getNanoTime(), loop.getBusyNanos(), queueDelay, worker.control().getFlushInterval())) {
-      worker.control().reportOverload(new ControlMessage.Overloaded(queueDelay.toMillis()));
+      migration.start(Duration.ofMillis(request.timeoutMs()), isSaturated);
     }
   }
 

@@ -69,7 +69,6 @@ final class Recording {
           toMap(placement),
           toMap(migrations),
           standbys == null ? Map.of() : toMap(standbys),
-          List.of(),
           RateHistory.EMPTY,
           Map.of());
     }
