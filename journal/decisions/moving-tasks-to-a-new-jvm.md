@@ -130,3 +130,21 @@ One machine, 250,000 positions/s, from two workers to four, no AOT cache, one ru
 
 A warm-up does not finish the job. After those with 80,000 records, the compiler took about a tenth of the core for another 40 s, and the loop
 cost about 1.4 times a warm one's. Code that runs once per message needs that long for its 2^15 calls.
+
+## The queue of C1
+
+A restarted worker got through 3,400 records in 8.7 s of warm-up. At nice 5, C1 fell behind by over a thousand methods, and it scans its whole queue for each one:
+`CompilationPolicy::select_task` had 65% of its samples. Meanwhile the interpreter took the core. Each figure is one new worker beside three others, at 240,000 positions/s on a busy host.
+
+| Variant | Records in 10 s of warm-up | Worst p99 of a second, as its tasks arrived | Kept |
+| --- | --- | --- | --- |
+| Both compilers at nice 5 | 10,000 | 1,291 ms | |
+| C1 at normal priority | 132,000; 202,000; 139,000 | 441; 303; 441 ms | yes |
+| That, and callers wait for C1, by a compiler directive | 207,000; 120,000; 179,000 | 453; 876; 396 ms | no |
+| That priority, and no pauses for the compiler | 285,000; 107,000 | 259; 925 ms | no |
+| That priority, and no profiles from the AOT cache | 138,000 | 660 ms | no |
+
+- **Wrong guess: a saturated source gains by ending the warm-up.** One did so after 0 records, and its task was then 9 s late. Migrations now wait up to 9 s.
+  Costly records end it sooner, since three steps without much compilation replace the minimum of 100,000 records.
+- **A light load was judged per task,** so workers that were started before a ramp skipped the warm-up. It is now judged for the cluster.
+- **A whole share in one instant** saturated a warmed-up worker for 3 to 5 s. `HandoverRamp` admits it in four steps, whose gain was not measured by itself.
