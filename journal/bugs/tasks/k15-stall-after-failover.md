@@ -53,3 +53,5 @@ took 8.7, 8.6 and 3.5 s. With the first, second and fourth fixes and the eager m
 
 With all fixes and the present policy for moves, six workers ran 600,000/s, 0.61 busy including noise of gain 1. In that one run, a kill of the worker with 26 tasks delayed the latest alert by 1.15 s, and 38% were on time meanwhile.
 Twelve workers, a pause and the leader were not run again.
+
+[Later runs](../../decisions/failover-with-standbys.md) found the restarted JVM to be one cause. The catch-up of the survivors remains.
