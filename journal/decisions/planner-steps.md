@@ -3,7 +3,8 @@
 **Problem.** [The packing planner](planner-packing.md) kept 18 workers for 20 s after the load had fallen to a tenth, divided a chain's work by record counts, and released
 workers between two firings of timers. Moves to a [task standby](standby-protocol.md) had become cheap, so its margins seemed unnecessary.
 
-**Outcome.** The three faults are fixed, and [the benchmarks](../../benchmarks/planner.md) have the real runs. Most margins turned out to protect against noise and cold JVMs, and not against
+**Outcome.** The three faults are fixed. In [three real runs beside the release](../../benchmarks/planner.md#changing-loads), late windows fell from 10 to 1 of 52, but worker-seconds rose by 1, 7 and 45%.
+The engine differs too, so the planner's share of that gain is not known. Most margins turned out to protect against noise and cold JVMs, and not against
 slow moves, so the planner is no smaller: it has lost `ShardShares`, `CostChangeDetector` and the warm-up ledger of `MoveScheduler`, and gained `BurstForecaster` and `SpeedEstimator`.
 
 The real runs of this entry had 5 or 6 one-core workers on a host whose own speed varied by 20% between runs. Each is one run. They show mechanisms, and compare no totals.
@@ -57,10 +58,15 @@ It served as a regression test, and chose `REGRET_FRACTION` and the ramp target.
 ## Timers
 
 Counting the timers that are due would need a scan of each task's queue, whose wakeups are never deleted, and their cost is unknown until they have fired once. The forecast therefore uses the earlier bursts.
-With a period of up to about a minute, only the first firing is late. With a longer one, the first two are.
+In the model, only the first firing is late at a period of a minute, and the first two at a longer one.
+
+Real processes differ: a task cannot move while it fires, so the first firing stays on its workers. On one worker it took 90 s and merged with the second. The period then seemed to be two minutes, and the workers
+were released before the fourth firing. They now stay for a minute after every burst of timers.
 
 ## Open
 
 - A new JVM's first seconds still make a window late, so most late windows are on ramps.
 - The first ramp after a quiet time is late if it rises by more than about 3% a second.
+- **The cost of ramps is too high.** The reserve of four times the rise and the target of 0.65 add up, and hold throughout a run that consists of ramps. They are the first constants to lower on an idle machine.
+- Not measured on real processes: a steady load against the offline search, a doubling, and shifting hot keys. In the model, a doubling is late for 30 s, which is 17 s after its workers are active.
 - Bursts with a period of days need a history that outlasts a leader.
