@@ -1,6 +1,6 @@
 # Three coordinators that are workers too, and the template of the workers that the leader adds.
 # It needs Kubernetes 1.31, the namespace "ebb", the image "ebb", and two secrets.
-# See docs/deployment.md.
+# See docs/guide/deployment.md.
 apiVersion: v1
 kind: ConfigMap
 metadata:

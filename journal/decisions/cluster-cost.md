@@ -113,3 +113,21 @@ The target of 10% at 50 ms is missed, so the interval stays at 100 ms.
 Over 60 s at 300,000 positions/s, without migrations, those nodes sent each other **43 bytes per event**, against a target of 35: 28.8 for the log, 11.2 for handoffs,
 and 3.2 for standbys. The log's part is two copies of a packed position, so only a smaller record or fewer copies can close the gap.
 A handoff's target follows from its key, so it stays within a zone only if both chains run there. Placement was not changed for that.
+
+## Twelve workers, at the end
+
+With the command of [the first comparison](#twelve-workers), `fc4d7b04` made 284, 329 and 346 thousand events per CPU-second, against 228, 273 and 299 thousand for `7cd95514`.
+The medians' ratio is 1.21.
+
+`4282dd89` then ran in turn with the release and the baseline, on an idle 32-core AMD EPYC VM. Every answer was correct. `d2454fc` has no `--all-partitions`, which favors it.
+
+| Three rounds | `d2454fc` | `7cd95514` | `4282dd89` |
+| --- | --- | --- | --- |
+| Events per CPU-second | 160,294; 128,754; 182,559 | 231,080; 241,634; 317,417 | 387,451; 376,617; 372,483 |
+| Worst window's p99, ms | 22,626; 53,510; 31,277 | 1,590; 515; 245 | 203; 216; 206 |
+| Migrations, with the warm-up | 263; 291; 343 | 59; 55; 47 | 38; 44; 37 |
+| CPU-seconds of the generator and checker, not counted | 503; 457; 455 | 382; 289; 233 | 234; 234; 239 |
+
+The medians' ratios are 2.35 and 1.56, so the goal of twice the release is missed. The host's noise probably inflates both. The CPUs waited 39, 1,043 and 6 s for the host
+during the two older builds together, and 85 (with a run of the peers' benchmark), 20 and 4 s during `4282dd89`. The release's clients also cost more in its two slow runs.
+The quiet third round gives 2.04 and 1.17. The baseline was overloaded in every run.

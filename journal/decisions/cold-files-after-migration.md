@@ -119,7 +119,7 @@ apart, so deleting it needs reference counts across owners. It came later: see [
 
 ## The swing before these changes
 
-The swing of [Performance](../../docs/performance.md), at commit `dce523c`. On one machine with up to 12 workers it used 3 to
+[The swing](earlier-figures.md#a-swing-from-75000-to-500000-positionss-and-back), at commit `dce523c`. On one machine with up to 12 workers it used 3 to
 8, for 1,930 worker-seconds at 98,098 events per CPU-second. Its p99 was 244 ms, and 7 of 35 windows exceeded 300 ms. On
 one-core VMs with 13 GB of state it used up to 15 workers, at a p99 of 3,809 ms, with 28 of 40 windows over the limit.
 

@@ -16,6 +16,24 @@ its own reads. Workers also downloaded every file of every task, and lost it at 
 
 A task still waits once per block. So the fleet pipeline keeps its `preload` hint. Larger batches were not measured by themselves.
 
+### When large batches pay
+
+Batches were large from half a wait per block on. Bursts of single trucks outrun the `preload` hint about that often, so a moved task kept large batches until its files were local, although each read took about a millisecond.
+Its prefetched lines had left the CPU's cache before their use, and each miss ran thousands of records twice. This had been taken for the cost of a new JVM, but a warm survivor of a failover had it too.
+
+Batches are now large while the reads, one after another, would take over a quarter of the time. At 20 ms a read, that is the former threshold.
+The table has profiler samples of a restarted worker, 10 to 30 s after its first task, per sample in the fleet's parsing. Each figure is one run of three one-core workers at 360,000 positions/s, with a directory store, on a busy host.
+
+| Large batches | Reads of legs | Records that ran twice | The whole loop |
+| --- | --- | --- | --- |
+| By the count of waits | 3.6; 2.1 | 1.6; 0.7 | 14.8; 13.0 |
+| By their time | 1.3; 1.4 | 0.2; 0.1 | 13.0; 11.9 |
+| A worker whose tasks had not moved | 0.9 | 0 | |
+
+The host stole up to 40% of those CPUs, so the runs say nothing about latency. Both with the new rule had later alerts than the first with the old one, and less late ones than the second.
+
+Not built: prefetching a large batch in windows, which would make it cheaper where it is needed.
+
 ## The cost of a read
 
 | Change | Before | After | Method |

@@ -21,7 +21,7 @@ Only the chosen options were built. The others fell to the case that is named.
 ## Results
 
 [The comparison with Flink 2.2.1](../../benchmarks/peers/README.md#operators) had no difference in nine variants, with 9,100 to 46,500 outputs each, for the seeds 1, 52 and 907.
-The costs are in [performance.md](../../docs/performance.md#operators). Two keys, each with over 100,000 buffered records, cost at most 1.4 times as much per record as 100,000 keys.
+The costs are in [the earlier figures](earlier-figures.md#operators). Two keys, each with over 100,000 buffered records, cost at most 1.4 times as much per record as 100,000 keys.
 
 ## Wrong guesses and failures
 

@@ -1,6 +1,6 @@
 # Failover time
 
-**Target.** No alert is later than 2 s after a power loss, 4 s after a pause, or 5 s after a zone's loss. None is met reliably. [Performance](../../docs/performance.md#failover) has the current figures.
+**Target.** No alert is later than 2 s after a power loss, 4 s after a pause, or 5 s after a zone's loss. None is met reliably. [The earlier figures](earlier-figures.md#failover) have the last runs.
 
 The first round was about detection. Its runs: one 8-core AMD EPYC VM, one CPU per worker, a directory store, every answer correct, and
 `bin/ebb bench fleet --workers 4 --rate 100000 --duration 110s --fault 10:kill-worker --fault 40:kill-leader
@@ -51,7 +51,7 @@ the times.
 | Cause | Change | Effect |
 |---|---|---|
 | A survivor hit about 150 uncommon traps: speculative calls, `StateUnavailableException`, decoded lists, refusals. | The AOT cache's training includes a kill and a drain under load. | About 20 traps. Resumed after 5.2 s, against 6.6 s without a cache and 6.8 s with the old training. |
-| Each truck's current leg was a request of its own. | [Saved working sets](../../docs/state.md#the-working-set). | With S3, 33,000 GETs fell to 10,000, and 12.7 s to 9.9 s. |
+| Each truck's current leg was a request of its own. | [Saved working sets](../../docs/internals/state.md#the-working-set). | With S3, 33,000 GETs fell to 10,000, and 12.7 s to 9.9 s. |
 | A task that had just moved had lost its working set. | Parts stay until the next owner's first save. | 6.8 s with S3, on the final build. Not measured by itself. |
 | The response for a recovering partition waited 100 ms for another leader, and the Java producer spins meanwhile. | It is sent at once. | Alerts within 300 ms during the recovery rose from 2% to 57%, in the run that also gained working sets and a second generator thread. |
 | A replay kept the round's commit waiting until the next tick. | Only serving tasks count. | With 4 GB, that share was 22% before, and 30 to 63% after. |

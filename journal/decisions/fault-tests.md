@@ -5,7 +5,7 @@ were written by a model that wrote none of the system, and judge only what real 
 
 ## The promises, and where they were first checked
 
-[docs/testing.md](../../docs/testing.md#which-test-covers-which-promise) has the current table.
+[docs/internals/testing.md](../../docs/internals/testing.md#which-test-covers-which-promise) has the current table.
 
 | Promise | Source | Checked here |
 |---|---|---|
@@ -192,7 +192,7 @@ For the first, I began to make the checker accept the error, until I tried to st
 would fail no record at all. But on a batch's last retry it makes the client restart its sequence in the same epoch, and Ebb
 could acknowledge those batches as duplicates.
 
-After the fixes, these passed, besides the runs in [docs/testing.md](../../docs/testing.md#results-of-the-fault-tests):
+After the fixes, these passed, besides [these runs](earlier-figures.md#results-of-the-fault-tests):
 
 | Options of `fault-tests/run campaign` | Events |
 |---|---|
@@ -233,7 +233,7 @@ It followed the ticks, the bundles, the migration's state machine, speculative r
 | p99 was 401 ms in both outages (seed 910804), and 331 ms at steady load (910805). | The flush interval allowed one tick per chain. A key at another partition and a 10 ms timer each add one. | `ExtraTicks` counts both: 257 and 263 ms with the same seeds. The two were not measured apart. |
 | 3,000 seeds missed `hand-over-before-durable`. | Probably because a task now freezes right after a commit, so its last entry is mostly empty. | A schedule with slow disks catches it at seed 25. |
 | No fault test had an ingress chain. | | A quarter of the seeds have one, and so does `--ingress-chain`. |
-| Seed 910803 (`--faults 25 --deploys --failing-records`) failed P3 for one batch of 17 events, of 387,796. P1 and P2 held. | A sequence gap. By the keys' hashes, the timeout 13 ms before the batch began was that of an earlier batch of the same partition. If a batch expires in its first attempt, `Sender.failExpiredBatches` keeps the epoch and numbers past it, so the next batch gets "outcome unknown", however much later it begins. The history does not record attempts. But the error's only other source needs this batch or a later one to be stored, and the three events that I looked up had no effect. `JavaClientTest` reproduces the gap with the real client. | None in Ebb, which behaves [as documented](../../docs/clients.md#after-a-failed-batch). By the client's code, `OUT_OF_ORDER_SEQUENCE_NUMBER` would only make it retry the batch until it times out. Admitting the batch would be unsafe: the missing one may only be delayed, and would then be acknowledged as a duplicate. So the checker was wrong to require that the batch began before a timeout. The history now has each answer's partition, and the checker also accepts the one batch whose partition's previous answer was a timeout. |
+| Seed 910803 (`--faults 25 --deploys --failing-records`) failed P3 for one batch of 17 events, of 387,796. P1 and P2 held. | A sequence gap. By the keys' hashes, the timeout 13 ms before the batch began was that of an earlier batch of the same partition. If a batch expires in its first attempt, `Sender.failExpiredBatches` keeps the epoch and numbers past it, so the next batch gets "outcome unknown", however much later it begins. The history does not record attempts. But the error's only other source needs this batch or a later one to be stored, and the three events that I looked up had no effect. `JavaClientTest` reproduces the gap with the real client. | None in Ebb, which behaves [as documented](../../docs/reference/clients.md#after-a-failed-batch). By the client's code, `OUT_OF_ORDER_SEQUENCE_NUMBER` would only make it retry the batch until it times out. Admitting the batch would be unsafe: the missing one may only be delayed, and would then be acknowledged as a duplicate. So the checker was wrong to require that the batch began before a timeout. The history now has each answer's partition, and the checker also accepts the one batch whose partition's previous answer was a timeout. |
 
 I rejected feedback from the measured latency, without building it: traces do not see a timer's wait, and they do see a combiner's path.
 

@@ -1,6 +1,6 @@
 # The full load
 
-[docs/full-load.md](../../docs/full-load.md) has the setup and the results. Every figure here is from one run on shared VMs.
+[docs/reference/full-load.md](../../docs/reference/full-load.md) has the setup and the results. Every figure here is from one run on shared VMs.
 Except for the [slow start](moving-tasks-to-a-new-jvm.md), no change was measured by itself.
 
 ## Why 16 workers do not suffice
@@ -154,7 +154,7 @@ java tools/CompareMovedKeys.java START_INSTANT END_INSTANT trace.csv WORKER_LOG.
 
 Two days ran on commit `0b3e6604`: 6.05 and 6.98 core-hours, with 80 and 85 late windows. The release
 had 7.0 and 7.2, with 52 and 46. The two pairs are not alike. The release's days had ten producers, each writing to a tenth of the
-partitions, and a separate, uncounted coordinator. The release's day on the present workload is in [the manual](../../docs/full-load.md).
+partitions, and a separate, uncounted coordinator. The release's day on the present workload is in [the manual](../../docs/reference/full-load.md).
 
 | Over 1,246 million events | Seed 8102 | Seed 8101 |
 | --- | --- | --- |
@@ -223,7 +223,36 @@ Its young generation now has a fixed size near the one that G1 chose for that go
 
 ## The days with waves
 
-[The manual](../../docs/full-load.md) has the three runs. On the same workload the day costs 44 to 47% of the release's, and is late about as often.
+Two ran on commit `08011231`, and one on release 0.1.0, all at once.
+
+| Over 1,246 million events | Seed 9201 | Seed 9202 | Release 0.1.0, seed 9203 |
+| --- | --- | --- | --- |
+| Core-hours | 5.35 | 5.10 | 11.50 |
+| Workers | 5 to 27 | 5 to 26 | 10 to 36 |
+| Late windows of 144, with a p99 of 300 ms or more | 92, the worst 11.2 s | 56, the worst 10.4 s | 71, the worst 5.6 s |
+| Those of a second or more | 20 | 5 | 15 |
+| Alert p50 and p99 | 171 and 3,551 ms | 157 and 424 ms | 140 and 892 ms |
+| Moves and the longest pause, both including the preload | 1,420; 1.0 s | 1,352; 1.3 s | 2,958; 2.5 s |
+
+| Workers; late windows | Seed 9201 | Seed 9202 | Release 0.1.0 |
+| --- | --- | --- | --- |
+| Hours 0 to 4, the night: 24 windows | 5 to 6; 3 | 5 to 6; 3 | 11 to 18; 5 |
+| 4 to 7, the ramp: 18 | up to 26; 14 | up to 26; 7 | up to 36; 17 |
+| 7 to 9, the peak: 12 | 23 to 27; 11 | 23 to 26; 6 | 36; 12 |
+| 9 to 16: 42 | 11 to 25; 39 | 14 to 23; 22 | 36; 32 |
+| 16 to 24: 48 | 5 to 13; 25 | 5 to 14; 18 | 10 to 36; 5 |
+
+The two clusters' [traces](../../docs/guide/monitoring.md) reported 110 late windows, and the clients 148. The causes were CPU contention in 45, cold state in 19,
+stolen time in 15, a migration in 15, a slow producer in 10, and others in 6.
+
+| At the peak | Seed 9201 | Seed 9202 | Release 0.1.0 |
+| --- | --- | --- | --- |
+| Busy cores of the pool, and of the workers' loops alone | 16.0; 7.1 | 15.5; 6.9 | 30.7; 11.8 |
+| Bytes per event from clients, and between workers | 62; 42 | 60; 41 | 74; 136 |
+| Bytes per event from the object store, and to it | 7; 8 | 7; 10 | 17; 15 |
+| GET and PUT requests per second | 1,646; 6 | 1,439; 6 | 2,304; 91 |
+
+On the same workload the day costs 44 to 47% of the release's, and is late about as often.
 
 - **The worst windows follow the scale-in after the peak**, and no longer the ramp. In one run the planner predicted a load of 0.64 for
   11 workers at 1,100,000/s. A minute later they saturated, and it went to 25 workers. The other run stopped at 14, and one of them saturated for 30 s.
@@ -235,3 +264,37 @@ rise; take tasks from a machine within a second of its slowing down; and move a 
 
 One run of `bin/ebb demo` on `6889c02f` was exact, but 2 of 14 windows were late, the worst 1,340 ms. Before waves and packed chains, the worst
 was 296 ms. The cause is not investigated.
+
+## The days with standbys
+
+**Question.** What does the day cost, and how many windows are late, with standbys, cheaper events and the new planner? A 32-core machine has run days only with a
+part of the state and the rate. It cannot hold 59 GB beside the generators, and it has neither a cost per packet nor remote reads after a move, which decided the earlier days.
+Two seeds run side by side. Each has the machines of the earlier days, so that the figures compare: a pool of 36 workers, five stores, four generators and a checker.
+
+**Second question.** Those two days showed scale-ins that released up to 33 of 36 workers at once, and late windows at nearly every move. Both have a fix since: steps of at most half,
+and no large batches after a move (`b858b5a8`). Only remote state of this size shows what they gain, so two new seeds follow on the same machines.
+
+| Every answer correct | 10411 | 10412 | 10421 | 10422 |
+| --- | --- | --- | --- | --- |
+| The two fixes | No | No | Yes (`c3b06ea3`) | Yes |
+| Core-hours | 4.60 | 4.70 | 4.44 | 4.65 |
+| Workers at night | 6 to 7 | 10 to 19 | 5 | 6 |
+| Most workers | 22 | 19 | 23 | 23 |
+| Late windows of 144; those of a second or more | 74; 26 | 65; 25 | 76; 33 | 79; 21 |
+| Late, of the windows near a migration | 72 of 92 | 59 of 80 | 70 of 90 | 72 of 95 |
+| Late, of the others | 3 of 52 | 6 of 64 | 6 of 54 | 7 of 49 |
+| Busy cores at the peak | 11.7 | 10.7 | 12.0 | 13.1 |
+
+The second pair ran beside 164 other busy VMs, so the pairs differ by more than their code. No release ran beside either. Against `08011231`'s days on other VMs, the
+core-hours are about 13% lower, the peak's cores about 20%, and the late windows as many. More of them are late by a second or more.
+
+- **Bounded steps fixed the night, and nothing else.** Before, a scale-in from 36 workers to 3 in the pause after the preload was undone, and the guard then kept 7 and 18 workers for five minutes.
+  When it expired, the steps from 7 to 3 and from 18 to 3 were undone too, after a p99 of 7 to 8 s. A task's working set costs as much to load at night as at the peak, and the model prices a move by the task's load.
+  A limit of a third failed two more of the planner's tests, on a bulk load's costs and on shifting hot keys. With a half, undoing only half of a step overloaded the synthetic cluster twice, so a step is now undone whole.
+- **Wrong guess: that the large batches after a move made the moves late.** Three quarters of the windows near a migration are late with and without that fix.
+- **Wrong guess of the whole design: that standbys make moves cheap enough for small steps.** A standby is on one worker, and a scale-in packs for the count, so most moves go elsewhere.
+  Releasing one worker moved 10 to 30 tasks, and each such target loads a working set from the object store. The evening has about one step a minute, and 35 of its 48 windows are late.
+- **The peak is bought twice.** It keeps 18 to 23 workers for 12 to 13 busy cores, since the ramp's own moves saturate workers, and that counts as demand.
+
+Not tried, in the order of expected gain: a scale-in that moves only the released worker's tasks; a price of a move that follows its working set; and a target that
+loads that set slowly, before it is needed, as a second standby. 2.4 core-hours is a mean of six workers. At these costs per event it also needs a mean load of about 0.8, at which windows are late.

@@ -5,7 +5,7 @@
 A stress test found faults that stalled keys until a person acted, while every heartbeat arrived. A handoff link was suspected only
 after 5 s, and its probe was empty, so it passed an MTU black hole. A leader took its own view of the network for the truth.
 
-Highest latency in seconds, by [this method](../../docs/guarantees.md#delays-of-faults). "Stall" lasted as long as the fault, which was 24 s.
+Highest latency in seconds, by [this method](earlier-figures.md#delays-of-faults). "Stall" lasted as long as the fault, which was 24 s.
 
 | Fault | Before | After |
 |---|---|---|

@@ -65,7 +65,7 @@ The gains were not measured separately. Two thirds of what remains is the machin
 
 ## Two hundred workers with exchanges
 
-[The manual](../../docs/scaling.md#measured-on-virtual-machines) has the figures. What the runs left open:
+[The last section](#the-figures-of-the-third-release) has the figures. What the runs left open:
 
 | Finding | Next |
 | --- | --- |
@@ -74,3 +74,89 @@ The gains were not measured separately. Two thirds of what remains is the machin
 | A moved ingress task delayed its producers by up to 1.2 s. Probably each of five retries waits behind other partitions' acknowledgements. | Answer all but one of the redirected batches for the new owner. |
 | A scale-out by five workers cost 6 s. Queues formed on a new worker first, and then on old ones. | Not investigated |
 | Two minutes after the restart, the cluster took only 210,000 positions/s, and later 490,000. The planner made over 4,000 moves meanwhile. | Not investigated |
+
+## The figures of the third release
+
+Each worker has one core and 4 GiB on shared AMD EPYC hosts, whose speeds differ by 2x or more, with a user-space tunnel between
+machines. The fleet pipeline has twice the heavy profile's `work`, about 140 µs a position. Each size ran once, and every answer was correct.
+A 10 s window is *late* if its alert p99 is 300 ms or more. The figures leave out the warm-up, whose first minute has a p99 of up to 12 s.
+Those that name no commit are recorded at `08011231`.
+
+```sh
+work=$(printf -- '--param work.%s ' parse=8000 enrich=8000 geofence=20000 deviation=24000 scoring=20000 alerting=20000)
+benchmarks/measure-machines $machines --coordinators c1 --checker k1 --seed 9600 --selection-file selection \
+  --node-options "--workers 200 $work" -- --legs 72 --warm-up 120s --rate 400000 --duration 520s \
+  --producer-property max.in.flight.requests.per.connection=5
+```
+
+[The benchmarks](../../benchmarks/README.md#ebb-on-several-machines) explain `$machines`. The selection file has lines such as
+`planner=even`, `workers=40` and `flush_ms=30`, and may change during a run. A value of 0 leaves the choice to the planner.
+`benchmarks/summarize-reports FILE.csv` prints CPU, messages and migration pauses per 10 s.
+
+### Latency against size
+
+Each worker gets 2,000 positions/s and 2,000 trucks, from 16 producers in all. The count is fixed, and the planner chooses the placement and the interval.
+The last row is of commit `d3159a3d`, with 72 legs per truck. The others are of `58f43c99`, with one leg and the benchmark's default producers.
+
+| Workers | Handoffs | Alert p50 | p99 of the median window | p99 of the worst | Late windows |
+| --- | --- | --- | --- | --- | --- |
+| 10 | Direct | 145 ms | 222 ms | 292 ms | 0 of 24 |
+| 20 | Direct | 148 ms | 240 ms | 296 ms | 0 of 24 |
+| 40 | Relayed | 134 ms | 235 ms | 376 ms | The first 5 of 24 |
+| 200 | Relayed, with an ingress chain | 165 ms | 237 ms | 1,241 ms | 3 of 18, from queues on single workers |
+
+**Exchanges and proxies have not run on 1,000 machines.** [Commit `398ddd6a`](#the-first-run-on-1000-machines) was correct there, and missed the limit.
+With 975 workers on 75 machines, three coordinators and 300 positions/s, the leader's machine used 0.9 cores, and 2.2 during a failover with hundreds of moves.
+
+### Planners
+
+One run had 170,000 positions/s from eight producers, a pool of 79 workers, 200 shards and an interval of 66 ms. The selection changed in the order of the rows.
+
+| Planner | Workers | Mean load | Alert p99 | Late windows |
+| --- | --- | --- | --- | --- |
+| Ebb's, fixed count | 79 | 0.62 | 242 to 316 ms | 1 of 5 |
+| **Ebb's**, from two minutes after it took over | **63** | 0.66 | 250 to 421 ms | 5 of 12 |
+| Ebb's, fixed count | 58 | 0.70 | 271 to 439 ms | 4 of 6 |
+| Ebb's, fixed count | 54 | 0.74 | 329 to 383 ms | 4 of 4 |
+| `staged`, fixed count | 54 | 0.68 | Up to 24 s | All |
+| `cpu-threshold` | 66 | 0.76 | 23 s, rising to 38 | All |
+| `ds2` | 58 | | 46 s, rising to 75 | All |
+
+Both CPU-only planners kept a count at which the backlog grew. **Ebb's keeps up, but does not hold 300 ms in every window.** No full offline search was run at this size.
+
+### Moving 59 GB
+
+This continues the run on 200 workers, of which the planner needed 158 at its target load. `planner=swap-even` and then `planner=swap-odd` move
+every task, each with half of the workers uninvolved, and then hold the placement fixed. **The pauses meet 300 ms, and alert latency does not.**
+
+| Move | Duration | Pause of a task | Alert p99 per window |
+| --- | --- | --- | --- |
+| The first half | 20 s | p50 20 ms, at most 253 ms | 735, 342 and 308 ms, and then under 260 ms |
+| The second half | 15 s | At most 257 ms | 1.4 s, rising to 18 s: the new placement overloaded a few workers. |
+| Stop-the-world: all workers restart without their state files | | Over 30 s without any alert | Up to 165 s, until the load ended three minutes later |
+
+No uninvolved worker processed less than half of its usual rate in any second of a move. The restart began with the second half's backlog.
+The producers of a moved ingress task wait longer than the task does: up to 1.2 s.
+
+### Faults
+
+Commit `d3159a3d` ran on 75 workers and three coordinators, with `--partitions 20` and 140,000 positions/s.
+
+| Event | Highest alert p99 per 5 s |
+| --- | --- |
+| `ebb scale 70` | 1.9 s |
+| `ebb scale 75`, onto new JVMs without an AOT cache | 6.3 s |
+| The leader is killed | 0.7 s |
+| Three workers lose power | 4.0 s |
+
+### Sizing
+
+These are the counts that the planner chose or estimated in the runs above. They allow a worker about a third of a core of user code.
+
+| Positions/s | Ingress chain | Workers | Positions/s per worker |
+| --- | --- | --- | --- |
+| 140,000 | Yes | 60 | 2,330 |
+| 170,000 | No | 63 | 2,700 |
+| 400,000 | Yes | 158 | 2,530 |
+
+A bulk load is [throttled](../../docs/internals/state.md#upload-backpressure) to what the object store takes. The 200 workers loaded 59 GB into eight 2-core store machines in two and a half minutes.

@@ -71,7 +71,9 @@ With 4,000 shards, three workers on CPUs of their own, 5,000 records/s, and one 
 A block holds one or two records at these counts, and its cost is cache misses on some fifty objects. No engine method has 2% of the loop's samples. Removing idle costs cannot reach
 1.15. That needs a task that runs several shards as one block, and splits when the cluster grows. It changes ownership, channels and partitions, and was not built.
 
-In a failover, each task still opens its own connections to the log's replicas. With 4,000 tasks, they exceeded a port's 1,024 unauthenticated connections and had to retry.
+In a failover, each task opened its own connections to the log's replicas. With 4,000 tasks, they exceeded a port's 1,024 unauthenticated connections and had to retry.
+A worker's readers now share eight connections to each replica (`RecoveryConnections`). Multiplexing one connection would have changed the protocol, and a replica reads serially anyway.
+A timeout also fails the calls that are queued for that replica, since each would otherwise wait for its own.
 
 ## Connections
 

@@ -20,7 +20,7 @@ the last four rows also have data-driven commits and cheaper events.
 | Staggered redirects, one copy at a time, a warm-up that yields | planned, 100 ms | 18,000 | 47, 230 ms | 163, 718 ms | 7 |
 | The warm-up packs, compresses and forwards | planned, 100 ms | 18,000 | 41, 121 ms | 97, 874 ms | 3 |
 | The working set from the object store | planned, 100 ms | 28,000 | 64, 158 ms | 245, 1,540 ms | 3 |
-| Entries that become hot are copied; [four to eight workers](../../docs/performance.md#moving-half-of-the-state) | planned, 100 ms | 28,000 | 44, 281 ms | 94, 1,800 ms | 5 |
+| Entries that become hot are copied; [four to eight workers](earlier-figures.md#moving-half-of-the-state) | planned, 100 ms | 28,000 | 44, 281 ms | 94, 1,800 ms | 5 |
 
 The goals of 100 ms at p99, 300 ms at worst and no late window are missed.
 

@@ -148,3 +148,10 @@ A restarted worker got through 3,400 records in 8.7 s of warm-up. At nice 5, C1 
   Costly records end it sooner, since three steps without much compilation replace the minimum of 100,000 records.
 - **A light load was judged per task,** so workers that were started before a ramp skipped the warm-up. It is now judged for the cluster.
 - **A whole share in one instant** saturated a warmed-up worker for 3 to 5 s. `HandoverRamp` admits it in four steps, whose gain was not measured by itself.
+
+## Which load needs a warm-up
+
+A new worker skipped its warm-up if three sampled blocks held under 360 records, scaled to all source tasks. That was meant as 1,200 a second, but a task
+can run several blocks between two samples, and `WarmUpIT` once saw no warm-up at 2,000 a second. Raising the test's load hid this, and was undone.
+A sample now stands for all blocks since the previous one, and a load counts as light only after ten samples. A high load still shows in the first.
+The failure was intermittent and was explained by reading, so the test was not seen to fail again.

@@ -30,7 +30,7 @@ A wrong pipeline, parameter or stage name, a write to an output and a read of an
 | While every tenth record failed, `ebb deploy` and `ebb status` showed nothing. | Both count dead letters. |
 | `ebb consume --json` printed a dead letter's stage and error in Base64, because its value was binary. | Each header is encoded separately. |
 | `ebb status` called the count of `--workers 3` automatic. | It no longer does. |
-| The docs did not show `deleteTimer`, the context's time, emitting to a side output, parameters, or a window's result. | `docs/pipelines.md` does. |
+| The docs did not show `deleteTimer`, the context's time, emitting to a side output, parameters, or a window's result. | `docs/guide/pipelines.md` does. |
 
 ## Comparing key selectors
 

@@ -1,6 +1,6 @@
 # Moves off an overloaded worker
 
-**Removed**, since it [gained nothing](#the-last-comparison). Commit `0e08a753` has the last version.
+**Removed**, since it [gained nothing](#the-last-comparison). Commit `0e08a753` has the last version, and `a11ab1f7` removes it.
 
 **Problem.** On shared VMs, 61% of a run's late alerts came from six episodes in which one worker was behind for over 3 s. The planner averages over a minute, and reacts to saturation after 3 s.
 A move to a task standby takes 50 to 100 ms, also under [noise](replayed-noise.md), so a faster decision could pay.

@@ -94,3 +94,34 @@ and no further output was committed. We did not find out whether a setting avoid
 The write-back cache makes these stalls longer: after a restart it is empty, and each truck costs four reads of RocksDB,
 or a blocking read of Jet's map. A job that loads its cache in the background would recover sooner. We did not try that,
 or ForSt.
+
+## Comparisons with Ebb
+
+These have 32-CPU AMD EPYC VMs that were otherwise idle, and every answer was correct.
+
+At `28a7b922`, two setups ran at a time, on separate halves of the CPUs and one disk. The host disturbed the first runs of `jet-fastest` and `flink-fastest`.
+
+| Setup | Events/s | Events per CPU-second, each run | p99 |
+| --- | --- | --- | --- |
+| `ebb`, **sustained in none of three runs** | 1,200,000 | 359,995; 226,352; 344,571 | 14.9; 10.3; 6.2 s |
+| `jet-fastest` | 650,000 | 167,668; 225,144; 219,085 | 293; 285; 283 ms |
+| `flink-fastest` | 650,000 | 175,215; 205,328; 200,635 | 455; 439; 440 ms |
+| `flink`, exactly once | 500,000 | 172,946 | 12.2 s |
+| Nexmark q7: Ebb; Flink | 300,000 | 255,609; 265,879 | 1,064; 903 ms |
+| Nexmark q11: Ebb; Flink | 300,000 | 204,128; 236,780 | 1,199 ms; 10.3 s |
+
+The cause of Ebb's backlog was not isolated. The suspects are the disk, which it shared with Kafka's brokers, and a congestion of the ingress and a cascade of moves,
+which were both fixed afterwards.
+
+With those fixes, `4282dd89` ran `taskset -c 0-15 benchmarks/peers/compare ebb` once, alone on another VM of that kind. It sustained 1,200,000 positions/s at 327,040 events per CPU-second,
+with a p99 of 187 ms (228, 149 and 195 by window). That is 1.49 times the median of `jet-fastest`, 1.63 times that of `flink-fastest` and 1.89 times `flink`, across machines.
+Both the code and the disk's sharing changed, so the run does not tell the suspects apart.
+
+Earlier commits ran in turn, and sustained the same rates:
+
+| Commit | `ebb` (p99) | `jet-fastest` | `flink-fastest` | `flink` |
+| --- | --- | --- | --- | --- |
+| `66367be4` | 301,227; 357,806; 359,643 (782; 161; 169 ms) | 194,252; 225,103 | 193,153, at `e6a02b5a` on another VM | |
+| `7f07c87` | 283,772 (278 ms) | 219,587 | 211,554 | 172,188 |
+
+At `7f07c87`, brokers took 25 to 29% of the peers' CPU time, and 55% with `streams-low-latency`. The CPUs waited 19 s for the host during `ebb`, and 83 s during `jet-fastest`.

@@ -1,7 +1,7 @@
 # Rolling deploys
 
 A task's outputs leave before its checkpoint, so a replay must run the code that wrote the log. A deploy must also pause no key
-for 1 s. [docs/upgrades.md](../../docs/upgrades.md) describes the result.
+for 1 s. [docs/guide/upgrades.md](../../docs/guide/upgrades.md) describes the result.
 
 ## Where a task changes version
 

@@ -36,7 +36,7 @@ and HTTP/1.0 health checks do not, so the check changed and the test stayed.
 
 ## Measurements
 
-The figures are in [docs/security.md](../../docs/security.md#cost). The load average was 35 to 90 on 32 CPUs. The runs
+The figures are in [another entry](earlier-figures.md#tls). The load average was 35 to 90 on 32 CPUs. The runs
 without TLS differ by a factor of 1.7 among themselves, and alert p99 ranged from 463 to 3,490 ms with TLS and from
 847 to 22,331 ms without. So they show that TLS gives exact results, but do not resolve its cost. Authentication
 without TLS was not timed by itself. A campaign of 8 faults passed with credentials and the new Raft transport.

@@ -79,3 +79,11 @@ waits without end, and none was a wrong answer.
   verified only entries. The next start deleted the file, after the other copy had been lost. The scan now rewrites the
   header. The first guess, that a scan from before the corruption was trusted, was wrong for this seed. It can still
   happen, as nothing scrubs the log, and then counts as one failed disk.
+
+## A wait that slow calls never let end
+
+Seed 740030 once exceeded the limit of 5 real minutes, on a tree that was not committed. It passes on `42abedfc` and `28a7b922`, so its own cause is not proven.
+
+The first guess was the nesting of `blockLoop`, and the second a task that moves for ever with an interrupted block. To test them, 400 seeds were forced onto that seed's workload,
+whose calls block two workers' worth of time, with a limit of 400 virtual seconds per wait. Four exceeded it, all in a schedule's optional wait of 30 s, and none in a wait for outputs.
+Waits leave out the time in which any worker is in a slow call. While input arrives, that is nearly all the time. The schedules' optional waits now count all time, and the four seeds pass.

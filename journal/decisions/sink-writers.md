@@ -29,6 +29,25 @@ A field without a column is rejected, since ignoring it would lose a misspelled 
 A tester found two faults in the first version. The writer cached the column types, so after `numeric(10,2)` was widened it went on rounding to two digits. Each transaction now locks and describes the table.
 And `INSERT ... ON CONFLICT` checks `NOT NULL` before it looks for a conflict, which rejected partial updates. The statement now updates first.
 
+One writer then copied 20,000 rows of two columns, on a loaded machine, in one run each:
+
+| Table and records | Rows per transaction | µs per record |
+|---|---|---|
+| New table, distinct keys | 2,000 | 122 |
+| Table analyzed while empty, distinct keys | 2,000 | 1,507 |
+| The same, with `enable_seqscan = off` | 2,000 | 58 |
+| One key | 1,000 | 56 to 91 |
+| One key | 20,000 | 313 to 330 |
+
+The cached plan of an empty table scans it for each record, until the next `ANALYZE`. `DISCARD PLANS` in each transaction was not built, since it would plan every statement again at each tick.
+
+The cost of one key is open: within a transaction, each update passes the row's earlier versions. Writing only a key's last record would hide the others from constraints and triggers, and a sink cannot yet ask for smaller writes.
+
+## Rejected records
+
+After a rejected record was found by halving, the next write had its full size again. With `--allow-loss`, 200 consecutive bad records among 40,000 made a writer send 4.0 million records.
+The size now grows fourfold with each successful write, and it sends fewer than 80,000.
+
 ## HTTP
 
 Each partition has its own writer, so a slow request delays no other partition. 401, 403 and 404 are retried and not rejected: with `--allow-loss`, an expired token would otherwise skip every record.

@@ -130,4 +130,4 @@ A node now takes none of the example's classes from the cache, against 49 before
 
 At commit `0323b1e`, four `ebb node` processes had one CPU each, a directory store and 5,000 fences, while demos ran on the
 other 28 CPUs. The start is the time until `ebb node --standby` logs its join. Idle CPU is from `/proc/PID/stat` over 30 s,
-two minutes later, with the cache. [Performance](../../docs/performance.md#cores-start-and-idle-cost) has the figures.
+two minutes later, with the cache. [Another entry](earlier-figures.md#cores-start-and-idle-cost) has the figures.

@@ -42,7 +42,7 @@ showed this, not a test. `setEpoch` now cancels the merge in progress.
 
 ## Measurements
 
-`docs/state.md` has the figures. The machine had a load average of 17 to 21, and two runs of the same
+`docs/internals/state.md` has the figures. The machine had a load average of 17 to 21, and two runs of the same
 code differed by up to 3x.
 
 A get among a million keys took 1.0 to 2.0 µs, against 56 to 125 ns among a thousand. That looked

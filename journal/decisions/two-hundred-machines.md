@@ -142,7 +142,7 @@ prolonged the backlog. The leader's machine used 0.74 of its two cores.
 
 ### Sizing
 
-These are the counts that the planner chose above, for the heavy profile. [Performance](../../docs/performance.md) has the light one.
+These are the counts that the planner chose above, for the heavy profile. [Performance](../../docs/reference/performance.md) has the light one.
 
 | Positions/s | Workers | Positions/s per worker |
 | --- | --- | --- |
@@ -152,4 +152,4 @@ These are the counts that the planner chose above, for the heavy profile. [Perfo
 | 90,000 | 19 | 4,740 |
 | 120,000 | 26 | 4,620 |
 
-A coordinator of 40 workers used about half a core. A bulk load is [throttled](../../docs/state.md#upload-backpressure) to what the object store takes.
+A coordinator of 40 workers used about half a core. A bulk load is [throttled](../../docs/internals/state.md#upload-backpressure) to what the object store takes.

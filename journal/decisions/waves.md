@@ -7,7 +7,7 @@ A record waited up to an interval in its paced producer, then for the lead befor
 
 ## Design
 
-The tick only prompts the producers. Each chain commits when its inputs have arrived, as [the manual](../../docs/architecture.md#ticks-and-waves) describes.
+The tick only prompts the producers. Each chain commits when its inputs have arrived, as [the manual](../../docs/internals/architecture.md#ticks-and-waves) describes.
 A sender counts as due from its own previous input, so the protocol needs no wave numbers and no empty frames.
 This replaced the lead, the half ticks of narrow chains, and the planner's count of extra ticks.
 

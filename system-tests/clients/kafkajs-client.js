@@ -1,6 +1,6 @@
 // Usage: produce BOOTSTRAP TOPIC, or consume BOOTSTRAP TOPIC GROUP. The producer sends each input line,
 // "key<tab>value<tab>key<tab>value...", in one call, and prints it once it is acknowledged.
-// An empty key is sent as null. It has the settings that docs/clients.md recommends.
+// An empty key is sent as null. It has the settings that docs/reference/clients.md recommends.
 const readline = require('node:readline');
 const { Kafka, Partitioners } = require('kafkajs');
 

@@ -7,15 +7,19 @@ import dev.ebb.api.Parameters;
 import dev.ebb.api.Pipeline;
 import dev.ebb.api.PipelineDefinition;
 import dev.ebb.api.Stream;
+import dev.ebb.api.Table;
 import dev.ebb.api.Windows;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.state.BlobState;
 import dev.ebb.api.state.ListState;
 import dev.ebb.api.state.MapState;
+import dev.ebb.api.state.SortedMapState;
 import dev.ebb.api.state.ValueState;
 import dev.ebb.json.Json;
 import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Uses every kind of stored state. Each key gets one record per round on the topic {@code rounds}.
@@ -68,6 +72,68 @@ public final class RoundsPipeline implements PipelineDefinition {
         .keyBy(Input::key, KeyType.INT)
         .process("finish", (note, context) -> context.emit(formatInput(note)), Codecs.STRING)
         .sinkTo("combined", Format.TEXT::toMessage);
+    addRoundStages(rounds);
+    addNoteStages(notes, rounds);
+  }
+
+  /** Archives have these stages from 0.4.0 on. Each has state across the backup and the kill. */
+  private static void addRoundStages(KeyedStream<Integer, Input> rounds) {
+    countInWindows(
+        rounds, Windows.sliding(Duration.ofMillis(240), Duration.ofMillis(120)), "sliding");
+    rounds
+        .window(Windows.tumbling(Duration.ofMillis(350)), Input::round)
+        .allowLateness(CENTURY)
+        .emitEvery(CENTURY)
+        .aggregate("count-updates", _ -> 1L, Long::sum, Codecs.LONG)
+        .sinkTo(
+            "updates",
+            update ->
+                Format.TEXT.toMessage(update.key() + " " + update.timing() + " " + update.value()));
+    KeyedStream<Integer, Input> early =
+        rounds.filter("early", input -> input.round() == 150 || input.round() == 250);
+    KeyedStream<Integer, Input> late = rounds.filter("late", input -> input.round() == 380);
+    early
+        .intervalJoin(late, Input::round, Input::round)
+        .between(Duration.ZERO, Duration.ofMillis(230))
+        .innerJoin("interval", (left, _) -> formatInput(left), Codecs.STRING)
+        .sinkTo("intervals", Format.TEXT::toMessage);
+    late.temporalJoin(early, Input::round, Input::round)
+        .innerJoin("temporal", (_, version) -> formatInput(version), Codecs.STRING)
+        .sinkTo("versions", Format.TEXT::toMessage);
+    rounds
+        .filter("sample", input -> input.round() % 50 == 0 || input.round() == LAST_ROUND)
+        .deduplicate(CENTURY)
+        .byId(input -> input.round() % 150, Codecs.INT)
+        .keepFirst("deduplicate")
+        .sinkTo("unique", input -> Format.TEXT.toMessage(formatInput(input)));
+    rounds
+        .process("index", new IndexFunction(), Codecs.STRING)
+        .sinkTo("indexes", Format.TEXT::toMessage);
+  }
+
+  /** Archives have these stages from 0.4.0 on. No call ends while the archive is created. */
+  private static void addNoteStages(Stream<Input> notes, KeyedStream<Integer, Input> rounds) {
+    KeyedStream<String, Input> keyedNotes = notes.keyBy(note -> "n" + note.key(), KeyType.STRING);
+    keyedNotes
+        .mapAsync(
+            "call",
+            (note, _) ->
+                System.getenv("ROUNDS_HOLD_CALLS") == null
+                    ? CompletableFuture.completedFuture(formatInput(note))
+                    : new CompletableFuture<String>(),
+            CENTURY,
+            100,
+            Codecs.STRING)
+        .sinkTo("calls", Format.TEXT::toMessage);
+    Table<Map<String, Input>> latestNotes = keyedNotes.toTable("latest", note -> note, INPUT);
+    rounds
+        .filter("last-lookup", input -> input.round() == LAST_ROUND)
+        .<Map<String, Input>, String>lookUp(
+            "look-up",
+            latestNotes,
+            (input, table, context) -> context.emit(formatInput(table.get("n" + input.key()))),
+            Codecs.STRING)
+        .sinkTo("lookups", Format.TEXT::toMessage);
   }
 
   private static String formatInput(Input input) {
@@ -150,6 +216,33 @@ public final class RoundsPipeline implements PipelineDefinition {
     private static ValueState.Descriptor<Version1.Origin> createFirstOrigin() {
       return new ValueState.Descriptor<>(
           "origin", Codecs.ofRecord(Version1.Origin.class), new Version1.Origin("", -1));
+    }
+  }
+
+  /** Emits a range of a sorted map and a plain object's field, at the last round. */
+  private static final class IndexFunction implements KeyedProcessFunction<Integer, Input, String> {
+    private static final SortedMapState.Descriptor<Integer, Input> INPUTS =
+        new SortedMapState.Descriptor<>("inputs", Codecs.INT, JSON);
+    private static final ValueState.Descriptor<Total> TOTAL =
+        new ValueState.Descriptor<>("total", Codecs.ofFields(Total.class), new Total());
+
+    private static final class Total {
+      private long roundSum;
+    }
+
+    @Override
+    public void process(Input input, KeyedContext<Integer, String> context) {
+      SortedMapState<Integer, Input> inputs = context.getState(INPUTS);
+      inputs.put(-input.round(), input);
+      Total total = context.getState(TOTAL).get();
+      total.roundSum += input.round();
+      context.getState(TOTAL).set(total);
+      context.incrementCounter("rounds", 1);
+      if (input.round() == LAST_ROUND) {
+        int rangeSum =
+            inputs.getRange(-349, -49).stream().mapToInt(entry -> entry.getValue().round()).sum();
+        context.emit("%d range=%d total=%d".formatted(input.key(), rangeSum, total.roundSum));
+      }
     }
   }
 

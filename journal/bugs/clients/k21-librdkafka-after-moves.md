@@ -51,3 +51,8 @@ The samples are small. The last row was an attempt to avoid the race by settings
 
 **What remains.** Other settings, metadata that takes over 90 ms, and a metadata timer that another worker's redirect has started. Closing the connection would end all requests in
 flight, but kcat exits when it loses its only one.
+
+## With release 0.4.0
+
+The independent script that the third release passed fails again on `4282dd89`: the latest record took 1,741 and 1,608 ms on otherwise idle CPUs, against a limit of 1,000.
+In the second run, four of eight scaling steps exceeded it, and the longest pause of a task was 856 ms. The cause is not isolated.

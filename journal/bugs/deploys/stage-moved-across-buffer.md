@@ -9,6 +9,6 @@
   or whose input it replaces. It may still become a further input through a `union`. If the earlier version cannot be loaded, the
   order of the stages in its layout decides.
 - **Other buffers.** `OutputQueue` holds only records that leave the chain, with their version. A dead letter is replayed into its stage,
-  and from there through the current version, as docs/upgrades.md now says. What a `process` function keeps in its state is its own matter.
+  and from there through the current version, as docs/guide/upgrades.md now says. What a `process` function keeps in its state is its own matter.
 - **Test.** `MovedStageTest`.
 - **Cost.** Such a stage needs a new name. No format changes.

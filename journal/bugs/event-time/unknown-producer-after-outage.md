@@ -6,5 +6,13 @@ Unit tests of both trackers showed it. With default timeouts for the short-lived
 **Fix for joins.** They always wait 72 s, or until the failed node's return has shortened that. Waiting delays none of their outputs, and their loss would be silent.
 The test is `SendTimeTrackerTest.waitsOneRequestTimeoutForUnknownProducer`.
 
-**Windows still wait 12 s.** Taking the long wait where short-lived producers had lately replaced each other was built, and removed: four cases of `WatermarkStallTest`
-then closed no window in time. It would also miss a single new producer, and no wait covers one that keeps stale metadata for minutes. A late record is reported, and the recommended timeouts prevent it.
+**Fix for windows.** The new owner probes the failed one once. If that neither refuses the connection nor has rejoined after 12 s, each block prolongs the wait, until 60 s have passed. A migration meanwhile
+passes that watch on. The test is `WatermarkStallTest.waitsForNewProducerWhileFailedOwnerIsSilent`. The price is that a lost machine delays windows by 72 to 84 s instead of 12 s. A killed process does not.
+
+| Rejected | Why |
+| --- | --- |
+| The long wait where short-lived producers had lately replaced each other | Built: four cases of `WatermarkStallTest` closed no window in time. It also misses a single new producer. |
+| Wait for producers that got metadata or an id, or that other partitions know | The silent worker may have given out both, and a producer that never writes to the partition cannot be seen to return. Not built. |
+| A migration hands over a whole timeout | Built: the planner moved a task 0.9 s after its failover, and after a pause of 10 s windows missed a test's bound of 15 s. |
+
+**Still open.** After a shorter cut, or one without a failover, TCP's backoff can outlast the 12 s. A second failover can forget the first silent worker. No wait covers a client that keeps stale metadata for minutes.

@@ -4,7 +4,7 @@
 
 **Cause.** The margins were those of shared VMs, on any machine. The scale-in margin also kept workers so far below the target load that their traces never raised it.
 
-**Fix.** The margins follow the measured noise. A ramp gets the lowest target, so that it is no later. [The benchmarks](../../../benchmarks/planner.md#on-one-machine) have
+**Fix.** The margins follow the measured noise. A ramp gets the lowest target, so that it is no later. [The journal](../../decisions/planner-waste.md#counts-of-earlier-planners) has
 the real runs, in which the planner earlier kept 6, 8 and 6 workers. A rise by 80% in 40 s from the third load had a worst p99 of 205 ms, and 212 ms before.
 
 **Failed attempts.** Waits that grow linearly without noise predicted that a load of 1 would hold, while 0.79 gave 330 ms. Fast learning on noisy machines doubled the late windows of the model's day.
@@ -58,3 +58,8 @@ Each cell is one run on a busy host:
 
 **Failed attempt.** With a highest target of 0.85 as well, the first load got four workers, but a rise by 60% in 40 s then had windows of 368 and 422 ms.
 The model's day at half the noise had 3.7 late windows instead of 0. At 3,600/s of 1 ms, the present planner keeps six workers, where five hold 220 ms at loads of up to 0.87.
+
+## With the planner of 0.4.0
+
+**Open.** The script failed in its one run on `0d804b53`, on nine reserved CPUs of a busy host. At 5,600/s of 500 µs the planner had six workers after 90 s.
+Five then held 228, 248 and 219 ms, with the busiest at 0.72 to 0.79. The target load was 0.71, and rose to 0.74 only once the count was fixed at five.

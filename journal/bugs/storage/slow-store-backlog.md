@@ -31,3 +31,6 @@ The throttle also held back outputs that were [queued](../tasks/c5-bounded-block
 (`OutputBudgetTest.queuedOutputsLeaveDuringAStoreOutage`).
 
 **Cost.** An outage that begins while the store is behind keeps the input throttled.
+
+**The test's bound.** It was raised to 68 MB for a while, and is 60 MB again, for each of four seeds, with a mean of at most 50 MB. At `83537719`, 20 seeds gave 37 to 53 MB, with a mean of 44.
+With `WriteEstimator` returning 0, the four seeds gave 37 to 49 MB, so this test no longer shows what the estimate gains.

@@ -11,7 +11,7 @@
 | A slow call delays all tasks of its worker | Open. See [records-that-stop-a-task.md](../../decisions/records-that-stop-a-task.md). |
 
 **A failed campaign.** On `ef116280`, `--seed 950103 --faults 20 --deploys --failing-records --filler-records --ingress-chain` waited 120 s for outputs.
-It kept one coordinator down, and a record that never returned ended a second. A restarted coordinator [needs both others](../../../docs/coordination.md#starting-a-coordinator), so there was no leader until the first returned. Its history had no other violation. The same decision has its later run.
+It kept one coordinator down, and a record that never returned ended a second. A restarted coordinator [needs both others](../../../docs/internals/coordination.md#starting-a-coordinator), so there was no leader until the first returned. Its history had no other violation. The same decision has its later run.
 
 **Test.** `FaultyCodeTest` requires that no process ends for an `UnsatisfiedLinkError` or an undecodable key. Two of its tests are expected to fail:
 `endsNoProcessForARecordThatExhaustsTheHeap` and `delaysOnlyTheTaskOfASlowCall`. Isolating both would take a process for each task, which was not attempted.

@@ -1,6 +1,6 @@
 # K20: migration pauses over 1 s
 
-**Found in** [the day on VMs](../../../docs/full-load.md#the-day), and [on 1,000 machines](../../decisions/large-clusters.md). It is open.
+**Found in** [the day on VMs](../../../docs/reference/full-load.md#the-day), and [on 1,000 machines](../../decisions/large-clusters.md). It is open.
 
 **One cause.** The last commit, the handover and its confirmation each need a turn of the source's loop, which no call of user code yields. Beside calls of 700 ms,
 the simulation reports a pause of 2.1 s, and beside calls of 400 ms one of 800 ms. `BusySourceMigrationTest.pausesForUnderOneSecondBesideSlowCalls` is expected to fail.

@@ -11,7 +11,7 @@
 | The simulation requires no progress without coordinators if a worker has just halted | A failover needs a quorum, so that stays. All outputs must arrive once there is one. |
 | `MetadataChecker` used the decoder under test | It checks manifests without that decoder. |
 
-**What remains.** P3 allows an explicit refusal, and the checker accepts only the [documented ones](../../../docs/clients.md#after-a-failed-batch). Rejecting the batch after a gap would fail
+**What remains.** P3 allows an explicit refusal, and the checker accepts only the [documented ones](../../../docs/reference/clients.md#after-a-failed-batch). Rejecting the batch after a gap would fail
 campaigns until [that issue](../clients/k26-sequence-gap.md#what-remains) is fixed. The history does not show whether a batch timed out in its first attempt, which alone leaves a gap.
 
 Two campaigns (seeds 950301 and 950302) passed the stricter checker, with 630 batches that timed out and two after a gap. Neither had the error for a batch in flight.

@@ -1,4 +1,4 @@
-/** Backups of a running cluster, and their restore. See docs/backup.md. */
+/** Backups of a running cluster, and their restore. See docs/guide/backup.md. */
 @NullMarked
 package dev.ebb.backup;
 

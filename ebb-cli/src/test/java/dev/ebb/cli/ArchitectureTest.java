@@ -19,6 +19,8 @@ import dev.ebb.api.codec.Codec;
 import dev.ebb.api.compat.LegacyForm;
 import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.api.compat.Revision;
+import dev.ebb.worker.task.Task;
+import dev.ebb.worker.task.TaskServices;
 import java.net.Socket;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -28,6 +30,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The dependency rules of all modules in {@code ebb.jar}. Maven forbids cycles between modules. */
 class ArchitectureTest {
@@ -45,6 +48,27 @@ class ArchitectureTest {
         .beFreeOfCycles()
         .ignoreDependency(
             DescribedPredicate.alwaysTrue(), JavaClass.Predicates.resideInAPackage("..compat.."))
+        .check(CLASSES);
+  }
+
+  @Test
+  void sharedServicesOfTasksKnowNoConcreteTask() {
+    noClasses()
+        .that()
+        .belongToAnyOf(TaskServices.class)
+        .should()
+        .transitivelyDependOnClassesThat(belongToAnyOf(Task.class))
+        .check(CLASSES);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Admission", "Ingress", "SliceIntake", "TableFlusher", "TaskCalls"})
+  void inputPathKnowsNoConcreteTask(String className) {
+    noClasses()
+        .that()
+        .haveFullyQualifiedName(Task.class.getPackageName() + "." + className)
+        .should()
+        .transitivelyDependOnClassesThat(belongToAnyOf(Task.class))
         .check(CLASSES);
   }
 

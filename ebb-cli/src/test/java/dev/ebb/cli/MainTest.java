@@ -31,6 +31,7 @@ class MainTest {
           node --id 2 --data d --coordinators 1=a:1 --bind 0.0.0.0 | needs --advertise
           scale none                                              | neither a positive number
           status --url localhost:8080                             | is not of the form http://
+          status --url http://127.0.0.1:80800                     | is not of the form http://
           """)
   void explainsAnInvalidCommandLine(String commandLine, String expectedMessage) {
     PrintStream originalError = System.err;

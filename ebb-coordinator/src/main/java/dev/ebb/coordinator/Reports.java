@@ -81,7 +81,7 @@ final class Reports {
   /** Returns the workers on which inputs waited for the CPU during most of the latest interval. */
   List<NodeId> listOverloadedWorkers() {
     return workers.entrySet().stream()
-        .filter(entry -> isOverloaded(entry.getValue()))
+        .filter(entry -> entry.getValue().showsSaturation())
         .map(entry -> entry.getKey().node())
         .sorted()
         .toList();
@@ -127,8 +127,9 @@ final class Reports {
     double rate = 0;
     for (Map.Entry<Incarnation, WorkerReport> worker : workers.entrySet()) {
       PeerBytes bytes = latestTraffic.getOrDefault(worker.getKey(), Map.of()).get(protocol);
-      if (bytes != null) {
-        rate += byteCount.applyAsLong(bytes) * 1e9 / Math.max(1, worker.getValue().intervalNanos());
+      long intervalNanos = worker.getValue().intervalNanos(); // 0 during a warm-up.
+      if (bytes != null && intervalNanos > 0) {
+        rate += byteCount.applyAsLong(bytes) * 1e9 / intervalNanos;
       }
     }
     return rate;
@@ -140,9 +141,5 @@ final class Reports {
     if (report != null) {
       report.tasks().forEach(task -> tasks.remove(new Placement(task.task(), worker)));
     }
-  }
-
-  private static boolean isOverloaded(WorkerReport report) {
-    return 2 * report.saturatedNanos() > report.intervalNanos() * report.coreCount();
   }
 }

@@ -265,8 +265,10 @@ final class Sessions implements Receiver<ControlMessage>, FailureDetector.Messen
         }
         scheduleAnswer(session);
       }
-      case Report report when session.incarnation != null ->
-          listener.onReport(session.incarnation, report);
+      case Report report when session.incarnation != null -> {
+        detector.getClientReachability().recordReport(report.report());
+        listener.onReport(session.incarnation, report);
+      }
       case ControlMessage.Unreachable report when session.incarnation != null ->
           detector.recordUnreachable(session.incarnation, report);
       case ControlMessage.Suspect(Incarnation replica, long silenceMs)

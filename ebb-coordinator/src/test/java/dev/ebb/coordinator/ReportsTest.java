@@ -12,8 +12,8 @@ import org.junit.jupiter.api.Test;
 class ReportsTest {
   private static final Incarnation FIRST = new Incarnation(new NodeId(1), 1);
   private static final Incarnation SECOND = new Incarnation(new NodeId(2), 2);
-  private static final WorkerReport REPORT = WorkerReport.createEmpty(1);
-  private static final double REPORTS_PER_SECOND = 1e9 / Math.max(1, REPORT.intervalNanos());
+  private static final WorkerReport REPORT = Fixtures.createWorkerReport(0);
+  private static final double REPORTS_PER_SECOND = 1e9 / REPORT.intervalNanos();
 
   private final Reports reports = new Reports();
 
@@ -32,6 +32,15 @@ class ReportsTest {
                     700, 30, 200 * REPORTS_PER_SECOND, 20 * REPORTS_PER_SECOND),
                 "relay",
                 new ClusterStatus.Traffic(5, 5, 0, 0)));
+  }
+
+  @Test
+  void aReportWithoutAnIntervalAddsBytesAndNoRate() {
+    reports.add(FIRST, WorkerReport.createEmpty(1));
+    reports.addTraffic(FIRST, Map.of("standby", new PeerBytes(100, 10)));
+
+    assertThat(reports.summarizeTraffic())
+        .isEqualTo(Map.of("standby", new ClusterStatus.Traffic(100, 10, 0, 0)));
   }
 
   private void addReport(Incarnation worker, Map<String, PeerBytes> traffic) {

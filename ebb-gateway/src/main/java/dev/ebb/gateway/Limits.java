@@ -2,7 +2,7 @@ package dev.ebb.gateway;
 
 import java.time.Duration;
 
-/** The limits that clients can observe. {@code docs/clients.md} lists them. */
+/** The limits that clients can observe. {@code docs/reference/clients.md} lists them. */
 public final class Limits {
   private static final int MIB = 1024 * 1024;
 

@@ -1,4 +1,4 @@
-/** The replicated log. docs/log.md describes its protocol and its stored format. */
+/** The replicated log. docs/internals/log.md describes its protocol and its stored format. */
 @NullMarked
 package dev.ebb.log;
 

@@ -13,6 +13,7 @@ import dev.ebb.cluster.system.LocalDisk;
 import dev.ebb.cluster.system.NettyEventLoop;
 import dev.ebb.cluster.system.NettyNetwork;
 import dev.ebb.log.recovery.LogReader;
+import dev.ebb.log.recovery.RecoveryConnections;
 import dev.ebb.log.replica.LogReplica;
 import dev.ebb.log.writer.LogWriter;
 import java.io.IOException;
@@ -132,7 +133,12 @@ final class LogBenchmark {
 
   private CompletableFuture<Integer> countEqualPayloads(LogRange range, LogPart part) {
     var reader =
-        new LogReader(loop, networks.getFirst(), metadata.createClient(loop), range, part.tag());
+        new LogReader(
+            loop,
+            RecoveryConnections.createBounded(loop, networks.getFirst()),
+            metadata.createClient(loop),
+            range,
+            part.tag());
     return CompletableFuture.completedFuture(reader)
         .thenComposeAsync(_ -> countRemaining(reader, part.payload()), loop);
   }

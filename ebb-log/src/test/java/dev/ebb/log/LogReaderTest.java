@@ -3,14 +3,26 @@ package dev.ebb.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ebb.api.codec.Bytes;
+import dev.ebb.cluster.Address;
+import dev.ebb.cluster.io.Cancellable;
+import dev.ebb.cluster.io.Connection;
+import dev.ebb.cluster.io.EventLoop;
+import dev.ebb.cluster.io.Network;
+import dev.ebb.cluster.io.Protocol;
+import dev.ebb.cluster.io.Receiver;
 import dev.ebb.cluster.metadata.LogRange;
 import dev.ebb.log.recovery.LogReader;
 import dev.ebb.log.recovery.PrefetchBudget;
 import dev.ebb.log.recovery.PrefetchingReader;
+import dev.ebb.log.recovery.RecoveryConnections;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LogReaderTest {
   private final TestCluster cluster = new TestCluster(1, 4);
@@ -72,6 +84,46 @@ class LogReaderTest {
   }
 
   @Test
+  void manyReadersShareFewConnections() {
+    cluster.runForMs(2000);
+    var range = new LogRange(writer.incarnation, 0, writer.acknowledgedEndIndex);
+    EventLoop loop = cluster.leader.getLoop();
+    var network = new CountingNetwork(cluster.leader.getNetwork());
+    var connections = RecoveryConnections.createBounded(loop, network);
+
+    List<CompletableFuture<List<Bytes>>> reads =
+        IntStream.range(0, 600)
+            .mapToObj(
+                _ ->
+                    new LogReader(loop, connections, cluster.metadata.createClient(loop), range, 0)
+                        .readNext())
+            .toList();
+
+    for (CompletableFuture<List<Bytes>> read : reads) {
+      assertThat(cluster.simulation.await(read))
+          .isEqualTo(writer.listPayloads(0, range.endIndex(), 0));
+    }
+    assertThat(network.connectionCount).isBetween(1, 8);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void queuedReadersLeaveASilentReplicaAfterOneTimeout(int pausedIndex) {
+    cluster.runForMs(2000);
+    var range = new LogRange(writer.incarnation, 0, writer.acknowledgedEndIndex);
+    cluster.getNode(pausedIndex).machine.pause();
+
+    List<CompletableFuture<List<Bytes>>> reads =
+        IntStream.range(0, 100).mapToObj(_ -> cluster.createReader(range, 0).readNext()).toList();
+    cluster.runForMs(2000);
+
+    assertThat(reads)
+        .allSatisfy(
+            read ->
+                assertThat(read).isCompletedWithValue(writer.listPayloads(0, range.endIndex(), 0)));
+  }
+
+  @Test
   void openRangeWaitsForTheSeal() {
     LogReader reader = cluster.createReader(new LogRange(writer.incarnation, 0, LogRange.OPEN), 0);
     CompletableFuture<List<Bytes>> payloads = reader.readNext();
@@ -97,5 +149,41 @@ class LogReaderTest {
     cluster.runForMs(5000);
     assertThat(payloads).isNotDone();
     assertThat(reader.describeWait()).contains("truncated");
+  }
+
+  private static final class CountingNetwork implements Network {
+    private final Network delegate;
+    private int connectionCount;
+
+    CountingNetwork(Network delegate) {
+      this.delegate = delegate;
+    }
+
+    @Override
+    public <M> Connection<M> connect(
+        Address address, Protocol<M> protocol, EventLoop loop, Receiver<M> receiver) {
+      connectionCount++;
+      return delegate.connect(address, protocol, loop, receiver);
+    }
+
+    @Override
+    public Address getAddress() {
+      return delegate.getAddress();
+    }
+
+    @Override
+    public <M> Cancellable listen(Protocol<M> protocol, EventLoop loop, Receiver<M> receiver) {
+      return delegate.listen(protocol, loop, receiver);
+    }
+
+    @Override
+    public Traffic getTraffic() {
+      return delegate.getTraffic();
+    }
+
+    @Override
+    public Map<String, Long> takeByteCounts(Address target) {
+      return delegate.takeByteCounts(target);
+    }
   }
 }

@@ -12,6 +12,7 @@ import dev.ebb.cluster.metadata.LogRange;
 import dev.ebb.cluster.metadata.Member;
 import dev.ebb.log.recovery.LogMaintenance;
 import dev.ebb.log.recovery.LogReader;
+import dev.ebb.log.recovery.RecoveryConnections;
 import dev.ebb.log.replica.LogReplica;
 import dev.ebb.simulation.Machine;
 import dev.ebb.simulation.SimulatedDisk;
@@ -35,6 +36,7 @@ public final class TestCluster {
   public final List<Node> nodes = new ArrayList<>();
   final Machine leader;
   private LogMaintenance maintenance;
+  private RecoveryConnections readerConnections;
 
   public TestCluster(long seed, int workerCount) {
     simulation = new Simulation(seed);
@@ -63,6 +65,7 @@ public final class TestCluster {
   void restartLeader() {
     leader.crash();
     EventLoop loop = leader.getLoop();
+    readerConnections = RecoveryConnections.createBounded(loop, leader.getNetwork());
     maintenance =
         new LogMaintenance(
             loop, leader.getNetwork(), metadata.createClient(loop), metadata.directory::getLogs);
@@ -92,7 +95,7 @@ public final class TestCluster {
 
   LogReader createReader(LogRange range, long tag) {
     EventLoop loop = leader.getLoop();
-    return new LogReader(loop, leader.getNetwork(), metadata.createClient(loop), range, tag);
+    return new LogReader(loop, readerConnections, metadata.createClient(loop), range, tag);
   }
 
   List<Bytes> readAll(LogRange range, long tag) {

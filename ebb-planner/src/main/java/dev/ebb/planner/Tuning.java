@@ -17,6 +17,9 @@ public final class Tuning {
   /** A task's rate and its cost per record follow their keys, which can change at any time. */
   public static final double TASK_HALF_LIFE_SECONDS = 5;
 
+  /** The most by which the load of a worker that the model does not explain rises per second. */
+  public static final double MAX_RESIDUAL_RISE = 0.06;
+
   /** The error of a worker's predicted load. Smaller differences are not acted on. */
   public static final double LOAD_TOLERANCE = 0.05;
 
@@ -57,7 +60,9 @@ public final class Tuning {
   /** A ramp has ended if one rise is followed by another that is this many times smaller. */
   public static final double RAMP_END_FACTOR = 4;
 
-  /** The factor by which a ramp that has just begun may steepen before new workers could help. */
+  /**
+   * The factor by which a ramp to unprecedented rates may steepen before new workers could help.
+   */
   public static final double RAMP_MARGIN = 4;
 
   /** After a ramp, a scale-in keeps a reserve for another one, which halves in this time. */
@@ -65,6 +70,9 @@ public final class Tuning {
 
   /** The largest factor between a measured rate and one that is extrapolated from it. */
   public static final double MAX_GROWTH = 2.5;
+
+  /** The further headroom on a ramp, where workers also copy state and compile. */
+  public static final double RAMP_HEADROOM = 0.1;
 
   /** The time from a worker's start until it carries a full share. */
   public static final double WARM_UP_SECONDS = 20;
@@ -108,6 +116,12 @@ public final class Tuning {
 
   /** The further margin of a scale-in, times the fraction of the workers that it releases. */
   public static final double STEP_MARGIN = 0.3;
+
+  /**
+   * The most that one scale-in releases. Loading a task's state costs as much at a low rate as at a
+   * high one, so a step that the rate allows can still saturate the remaining workers.
+   */
+  public static final double MAX_STEP_FRACTION = 0.5;
 
   /** Fewer workers must have sufficed for this long. */
   public static final double SCALE_IN_SECONDS = 5;

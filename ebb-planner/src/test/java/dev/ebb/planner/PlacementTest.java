@@ -14,6 +14,7 @@ import dev.ebb.planner.synthetic.Workload;
 import java.util.ArrayList;
 import java.util.DoubleSummaryStatistics;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -205,6 +206,37 @@ class PlacementTest {
 
     assertThat(run.countLateWindows()).isPositive();
     assertThat(run.skipSeconds(15).countLateWindows()).isZero();
+  }
+
+  /** The stall's targets are saturated in turn, as by the backlog and cold state of a task. */
+  @Test
+  void passesNoSaturationOnFromTheTargetsOfMoves() {
+    var cluster = createSteadyCluster(HEAVY, 8, 55_000);
+    int taskCount = cluster.getWorker(3).listTasks().size();
+    var busyUntilSecond = new HashMap<>(Map.of(new NodeId(3), 6));
+    int moveCount = 0;
+    int minTaskCount = taskCount;
+
+    for (int second = 0; second < 15; second++) {
+      int now = second;
+      cluster.workers.forEach(
+          (node, worker) ->
+              worker.foreignLoad = now < busyUntilSecond.getOrDefault(node, 0) ? 0.9 : 0);
+      Map<TaskId, NodeId> before = cluster.getPlacement();
+      moveCount += cluster.runAtRate(1, 55_000).countMoves();
+      cluster
+          .getPlacement()
+          .forEach(
+              (task, node) -> {
+                if (!node.equals(before.get(task))) {
+                  busyUntilSecond.put(node, now + 7);
+                }
+              });
+      minTaskCount = Math.min(minTaskCount, cluster.getWorker(3).listTasks().size());
+    }
+
+    assertThat(moveCount).isBetween(1, taskCount);
+    assertThat(minTaskCount).isGreaterThanOrEqualTo(taskCount / 2);
   }
 
   @ParameterizedTest

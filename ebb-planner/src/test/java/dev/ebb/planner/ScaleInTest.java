@@ -66,6 +66,38 @@ class ScaleInTest {
   }
 
   @Test
+  void scalesInAgainOnceTheWorkersHaveKeptUpWithMoreWork() {
+    var cluster = createFixedCluster(11, 25_000);
+    cluster.policy = createPolicy(3, 11);
+    for (int second = 0; second < 60; second++) {
+      long busyCount = cluster.getPlacement().values().stream().distinct().count();
+      cluster.workers.values().forEach(worker -> worker.foreignLoad = busyCount <= 5 ? 0.5 : 0);
+      cluster.runAtRate(1, 25_000);
+    }
+    int restoredCount = cluster.getPlan().workerCount();
+    cluster.workers.values().forEach(worker -> worker.foreignLoad = 0);
+
+    cluster.runProfile(120, second -> 25_000 + 300 * Math.min(second, 100));
+
+    assertThat(restoredCount).isGreaterThan(5);
+    assertThat(cluster.runAtRate(90, 25_000).getFinalWorkerCount()).isLessThan(restoredCount);
+  }
+
+  @Test
+  void releasesAtMostHalfOfTheWorkersAtATime() {
+    var cluster = createFixedCluster(36, 2_000);
+    cluster.policy = createPolicy(3, 36);
+
+    for (int second = 0; second < 90; second++) {
+      int workerCount = cluster.getPlan().workerCount();
+      cluster.runAtRate(1, 2_000);
+      assertThat(cluster.getPlan().workerCount()).isGreaterThanOrEqualTo(workerCount / 2);
+    }
+
+    assertThat(cluster.getPlan().workerCount()).isEqualTo(3);
+  }
+
+  @Test
   void releasesNoWorkerInTheFirstSecondsOfARamp() {
     for (int steadySeconds = 0; steadySeconds < 20; steadySeconds++) {
       var cluster = createFixedCluster(4, 5_000);

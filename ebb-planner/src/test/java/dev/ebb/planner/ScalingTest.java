@@ -73,16 +73,22 @@ class ScalingTest {
 
   @Test
   void recoversFromADoubledRateSoonAfterTheWorkersArrive() {
-    var cluster =
-        SyntheticCluster.createSettled(
-            HEAVY, Platform.LOW_OVERHEAD.withNoise(0.5), 6, 50_000, 90, 1);
-
-    Run run = cluster.runAtRate(180, 100_000);
+    Run run = runDoubling();
 
     // The new workers warm up for 8 s of this time.
     assertThat(run.skipSeconds(SyntheticCluster.PROVISIONING_SECONDS + 25).countLateWindows())
         .isZero();
     assertThat(run.getFinalWorkerCount()).isBetween(9, 13);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "new workers warm up before they clear the backlog",
+      withExceptions = AssertionError.class)
+  void recoversFromADoubledRateWithinTwentySecondsOfTheProvisioningDelay() {
+    Run run = runDoubling().skipSeconds(SyntheticCluster.PROVISIONING_SECONDS + 20);
+
+    assertThat(run.countLateWindows()).isZero();
   }
 
   @Test
@@ -225,6 +231,14 @@ class ScalingTest {
   void givesTheSamePlansForTheSameReports() {
     assertThat(createSettledCluster(LIGHT, 4, 1_000_000).getPlan())
         .isEqualTo(createSettledCluster(LIGHT, 4, 1_000_000).getPlan());
+  }
+
+  private static Run runDoubling() {
+    var cluster =
+        SyntheticCluster.createSettled(
+            HEAVY, Platform.LOW_OVERHEAD.withNoise(0.5), 6, 50_000, 90, 1);
+
+    return cluster.runAtRate(180, 100_000);
   }
 
   private static Run runDay(Platform platform) {

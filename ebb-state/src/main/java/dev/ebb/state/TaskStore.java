@@ -4,7 +4,6 @@ import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.cluster.control.StateFootprint;
 import dev.ebb.cluster.io.ObjectRange;
-import dev.ebb.state.cache.CacheEntry;
 import dev.ebb.state.storage.Bundle;
 import java.util.List;
 import java.util.Optional;
@@ -21,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 public interface TaskStore extends AutoCloseable {
   /** The longest key. A longer one causes an {@link IllegalArgumentException}. */
-  int MAX_KEY_BYTES = CacheEntry.MAX_KEY_BYTES;
+  int MAX_KEY_BYTES = (1 << 17) - 1;
 
   /** The longest value. A longer one causes an {@link IllegalArgumentException}. */
   int MAX_VALUE_BYTES = 32 << 20;
@@ -81,6 +80,9 @@ public interface TaskStore extends AutoCloseable {
 
   /** Runs {@code action} later on the loop, once the blocks that reads have missed are fetched. */
   void whenReadsComplete(Runnable action);
+
+  /** Returns the number of fetches that {@link #whenReadsComplete} would wait for. */
+  int getPendingReadCount();
 
   /**
    * Returns false while the caller should start no transaction: dirty entries exceed their budget,

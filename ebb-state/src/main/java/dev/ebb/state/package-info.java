@@ -1,4 +1,6 @@
-/** The interface of a task's state store. docs/state.md describes the engine behind it. */
+/**
+ * The interface of a task's state store. docs/internals/state.md describes the engine behind it.
+ */
 @NullMarked
 package dev.ebb.state;
 

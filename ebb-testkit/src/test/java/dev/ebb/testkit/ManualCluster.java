@@ -154,7 +154,7 @@ final class ManualCluster {
   }
 
   int getStateEntryCount() {
-    return tasks.values().stream().mapToInt(task -> task.store.getEntryCount()).sum();
+    return tasks.values().stream().mapToInt(Task::countLiveEntries).sum();
   }
 
   /** Returns the names of the tables that have an entry in any task. */
@@ -203,6 +203,7 @@ final class ManualCluster {
     List<LinkWatermark> blockWatermarks = List.of();
     List<CallResults> blockResults = List.of();
     final List<CallResults> nextResults = new ArrayList<>();
+    long replayedExpiryTime;
     long nextBlockNumber;
     long blockBytes;
     int blockRecordCount;
@@ -211,6 +212,12 @@ final class ManualCluster {
     Task(TaskId id) {
       this.id = id;
       executor = new ChainExecutor(id, topology, state, this, List.of());
+    }
+
+    /** A changelog lacks the expiry time, so the store keeps expired entries until a block runs. */
+    int countLiveEntries() {
+      store.advanceExpiryTime(replayedExpiryTime);
+      return store.getEntryCount();
     }
 
     void restart() {
@@ -290,7 +297,7 @@ final class ManualCluster {
         return null;
       }
       changelogReplayCount++;
-      store.advanceExpiryTime(expiryTime); // The next block would, but the entry count cannot wait.
+      replayedExpiryTime = expiryTime;
       return ChangelogReplayer.applyChangelog(effects, store, this, buffers);
     }
 

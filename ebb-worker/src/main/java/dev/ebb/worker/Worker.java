@@ -36,11 +36,11 @@ import dev.ebb.worker.serving.StateReader;
 import dev.ebb.worker.serving.WorkerTopicService;
 import dev.ebb.worker.standby.Standbys;
 import dev.ebb.worker.task.BufferLimits;
+import dev.ebb.worker.task.FlushRequest;
 import dev.ebb.worker.task.GroupCommit;
 import dev.ebb.worker.task.ParallelExecutor;
 import dev.ebb.worker.task.RunningTasks;
-import dev.ebb.worker.task.TableFlusher;
-import dev.ebb.worker.task.Task;
+import dev.ebb.worker.task.ScheduledTask;
 import dev.ebb.worker.task.TaskScheduler;
 import dev.ebb.worker.task.TaskServices;
 import dev.ebb.worker.task.Ticker;
@@ -309,7 +309,7 @@ public final class Worker implements AutoCloseable {
     handoffs.addReadyChannel(channel);
   }
 
-  private void requestFlush(TableFlusher.Request request) {
+  private void requestFlush(FlushRequest request) {
     flushTransport.sendRequest(request);
   }
 
@@ -334,7 +334,7 @@ public final class Worker implements AutoCloseable {
   }
 
   /** The error may have interrupted any update, so nothing but the report follows it. */
-  private void reportCrash(Task task, Throwable error) {
+  private void reportCrash(ScheduledTask task, Throwable error) {
     watchdog.recordCallFailure();
     var failure = CallFailure.ofError(task.getId(), task.getCallGuard(), error);
     // The command fences this worker, which joins again unless the JVM or the engine is at fault.

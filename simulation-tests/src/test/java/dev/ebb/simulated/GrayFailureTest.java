@@ -206,6 +206,23 @@ class GrayFailureTest {
   }
 
   @Test
+  void keepsASilentWorkerWhileAnotherDelaysItsProducers() {
+    startCluster(6);
+    Machine machine = getNode(5).getMachine();
+    machine
+        .getLoop()
+        .schedulePeriodically(
+            Duration.ofMillis(20), () -> machine.blockLoop(Duration.ofMillis(150)));
+    simulation.runFor(Duration.ofSeconds(3));
+
+    faults.blockClients(getNode(4), FOREVER);
+    simulation.runFor(MAX_DELAY);
+
+    assertThat(cluster.findStatus().orElseThrow().throttledBatches()).isPositive();
+    assertThat(listFencedNodes()).doesNotContain(getNode(4));
+  }
+
+  @Test
   void toleratesASingleStallOfTwoSeconds() {
     startCluster(6);
     verifyTolerance(() -> faults.pauseNode(getNode(4), Duration.ofSeconds(2)));

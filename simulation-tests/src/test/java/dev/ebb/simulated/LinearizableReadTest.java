@@ -49,12 +49,7 @@ class LinearizableReadTest {
   @Test
   void replacedOwnerGivesNoStaleAnswer() {
     produceRecords(1);
-    SimulatedNode oldOwner = getOwner();
-    List<SimulatedNode> others = cluster.listNodes(node -> node != oldOwner);
-    var faults = new Faults(cluster);
-    faults.blockLinks(List.of(oldOwner), others, Duration.ofMinutes(5));
-    faults.blockLinks(others, List.of(oldOwner), Duration.ofMinutes(5));
-    waitForFailover(oldOwner);
+    SimulatedNode oldOwner = isolateOwner();
     produceRecords(1);
 
     assertThat(readState(getOwner())).isEqualTo(new StateResult.Found(Map.of("count", 2L)));
@@ -63,6 +58,17 @@ class LinearizableReadTest {
     oldOwner.call(service -> service.findOffset(OUTPUT, 0, Long.MAX_VALUE, end::complete));
     assertThat(simulation.await(end)).isEqualTo(new FetchResult.NotLeader());
     assertThat(fetchRecords(oldOwner, 2)).isEqualTo(new FetchResult.NotLeader());
+  }
+
+  @Test
+  void onlyTheCurrentOwnerReportsASequenceGap() {
+    assertThat(offerSequence(getOwner(), 0)).isInstanceOf(ProduceResult.Acknowledged.class);
+    assertThat(offerSequence(getOwner(), 2)).isEqualTo(new ProduceResult.AfterGap(1));
+    SimulatedNode oldOwner = isolateOwner();
+    assertThat(offerSequence(getOwner(), 1)).isInstanceOf(ProduceResult.Acknowledged.class);
+
+    assertThat(offerSequence(oldOwner, 2)).isEqualTo(new ProduceResult.Refused());
+    assertThat(offerSequence(getOwner(), 2)).isInstanceOf(ProduceResult.Acknowledged.class);
   }
 
   @Test
@@ -129,6 +135,17 @@ class LinearizableReadTest {
         .collect(Collectors.toMap(Counters.Count::stage, Counters.Count::value, Long::sum));
   }
 
+  /** Returns the previous owner, which does not know that it has been replaced. */
+  private SimulatedNode isolateOwner() {
+    SimulatedNode oldOwner = getOwner();
+    List<SimulatedNode> others = cluster.listNodes(node -> node != oldOwner);
+    var faults = new Faults(cluster);
+    faults.blockLinks(List.of(oldOwner), others, Duration.ofMinutes(5));
+    faults.blockLinks(others, List.of(oldOwner), Duration.ofMinutes(5));
+    waitForFailover(oldOwner);
+    return oldOwner;
+  }
+
   private void waitForFailover(SimulatedNode oldOwner) {
     cluster.waitUntil("the task has another owner", () -> getOwner() != oldOwner);
     cluster.waitForStatus("the task runs", ClusterStatus::isReady);
@@ -157,6 +174,15 @@ class LinearizableReadTest {
     var result = new CompletableFuture<ProduceResult>();
     getOwner().call(service -> service.produce(INPUT, 0, batch, result::complete));
     assertThat(simulation.await(result)).isInstanceOf(ProduceResult.Acknowledged.class);
+  }
+
+  private ProduceResult offerSequence(SimulatedNode node, int sequence) {
+    byte[] payload =
+        SimulatedNode.BATCH_CODEC.toByteArray(List.of(NumberClient.toMessage(sequence)));
+    var batch = new ProducerBatch(0, (short) 0, sequence, 1, sequence, Bytes.wrap(payload));
+    var result = new CompletableFuture<ProduceResult>();
+    node.call(service -> service.produce(INPUT, 0, batch, result::complete));
+    return simulation.await(result);
   }
 
   private StateResult readState(SimulatedNode node) {

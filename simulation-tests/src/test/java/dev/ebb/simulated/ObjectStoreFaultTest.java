@@ -45,7 +45,7 @@ class ObjectStoreFaultTest {
           simulation, new ClusterConfig(1, false, 4, 3, true, 1 << 20), workload.createPipeline());
   private final SimulatedClient client = new SimulatedClient(cluster, workload);
 
-  /** Single seeds reach 32 to 68 MB, since a batch is admitted whole. */
+  /** The size depends on the seed, since a batch is admitted whole. Its mean is about 44 MB. */
   @Test
   void slowStoreLimitsTheGrowthOfTheState() {
     var stateBytes = new LongSummaryStatistics();
@@ -62,8 +62,8 @@ class ObjectStoreFaultTest {
 
     // The store has taken 24 MB, merges included, and the client has offered 120 MB.
     assertThat(stateBytes.getMin()).isGreaterThanOrEqualTo(12_000_000);
-    assertThat(stateBytes.getAverage()).isLessThanOrEqualTo(55_000_000);
-    assertThat(stateBytes.getMax()).isLessThanOrEqualTo(68_000_000);
+    assertThat(stateBytes.getAverage()).isLessThanOrEqualTo(50_000_000);
+    assertThat(stateBytes.getMax()).isLessThanOrEqualTo(60_000_000);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.ebb.simulated;
 
+import static dev.ebb.worker.WorkerEnvironment.MAX_CHECKPOINT_INTERVAL;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ebb.simulated.client.SimulatedClient;
@@ -24,8 +25,7 @@ class StateFaultTest {
   private final SimulatedCluster cluster =
       new SimulatedCluster(
           simulation,
-          new ClusterConfig(3, false, 4, 4, true, 128 << 10)
-              .withCheckpointInterval(Duration.ofSeconds(10)),
+          new ClusterConfig(3, false, 4, 4, true, 128 << 10),
           workload.createPipeline());
   private final SimulatedClient client = new SimulatedClient(cluster, workload);
 
@@ -65,7 +65,7 @@ class StateFaultTest {
   void corruptUploadedRunsAreReadRemotelyDuringACoordinatorOutage() {
     assertThat(tryProcessEvents(Duration.ofSeconds(20))).isTrue();
     // Two rounds of checkpoints upload every run, including those of the last merges.
-    simulation.runFor(Duration.ofSeconds(30));
+    simulation.runFor(MAX_CHECKPOINT_INTERVAL.multipliedBy(3));
     var faults = new Faults(cluster);
     for (SimulatedNode node : cluster.listNodes(SimulatedNode::isCoordinator)) {
       faults.crashNode(node, Faults.UNTIL_REPAIRED);

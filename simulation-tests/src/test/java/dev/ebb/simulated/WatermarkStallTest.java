@@ -157,6 +157,31 @@ class WatermarkStallTest {
     assertThat(consumer.listReceived("late", 0)).isEmpty();
   }
 
+  /** The delays are the default request timeouts of the Java client and of librdkafka. */
+  @ParameterizedTest(name = "returns after {0} s")
+  @ValueSource(ints = {30, 60})
+  void waitsForNewProducerWhileFailedOwnerIsSilent(int delaySeconds) {
+    SimulatedNode victim = startClusterWithIdleInputOnlyWorker();
+    TaskId task = listTasks(victim).getFirst();
+
+    victim.getMachine().pause();
+    simulation.runFor(Duration.ofSeconds(1));
+    long sendTimeMs = cluster.getLoop().getWallTimeMs();
+    simulation.runFor(Duration.ofSeconds(delaySeconds));
+    deliverDelayedBatch(task.shard(), sendTimeMs);
+
+    assertWindowsCloseWithin(Duration.ofSeconds(80 - delaySeconds));
+    assertThat(consumer.listReceived("late", 0)).isEmpty();
+  }
+
+  @Test
+  void waitsForNoRequestTimeoutIfFailedOwnerRefusesConnections() {
+    startClusterWithIdleInputOnlyWorker().stop(Machine::kill);
+    simulation.runFor(Duration.ofSeconds(5));
+
+    assertWindowsCloseWithin(Duration.ofSeconds(15));
+  }
+
   @Test
   void waitsForIdlePartitionBeforeItsOutageIsDetected() {
     maxDisorder = Duration.ofMillis(400);

@@ -96,6 +96,7 @@ class EventTimeIT {
         waitForCount("outage", 2); // The source is idle now.
       }
 
+      // The workers may or may not copy these before they learn of the stop.
       sendTimes(upstream, "outage", 0, 3000, 4000);
       sendTimes(direct, "outage-b", 0, 10_000);
       waitUntilSourceIsStopped();
@@ -103,9 +104,8 @@ class EventTimeIT {
         waitForCount("outage", 5);
       }
 
-      sendTimes(direct, "outage-b", 0, 20_000);
       waitUntilSourceIsStopped();
-      assertThat(readCount("outage")).isEqualTo(5);
+      assertThatStoppedSourceHoldsWindows(direct, 20_000, /* expectedCount= */ 5);
       ebb.runEbb("sources", "retire", "outage-a", "outage", ebb.getUrlOption());
       waitForCount("outage", 6);
     }
@@ -160,6 +160,19 @@ class EventTimeIT {
         .untilAsserted(() -> assertThat(contentOf(url.toURL()).lines()).contains(expectedLines));
   }
 
+  /** A running source would confirm {@code offsetMs} after one idle timeout and a heartbeat. */
+  private static void assertThatStoppedSourceHoldsWindows(
+      KafkaProducer<String, String> direct, long offsetMs, long expectedCount) {
+    sendTimes(direct, "outage-b", 0, offsetMs);
+    await()
+        .during(WindowingPipeline.IDLE_TIMEOUT.multipliedBy(3))
+        .atMost(Program.TIMEOUT)
+        .failFast(() -> assertThat(readCount("outage")).isEqualTo(expectedCount))
+        .until(() -> true);
+    waitUntilSourceIsStopped();
+  }
+
+  /** The workers copy and confirm until they learn that the command has been killed. */
   private static void waitUntilSourceIsStopped() {
     waitForMetrics("ebb_source_up{source=\"outage\",topic=\"outage-a\"} 0");
     waitForStatus("source 'outage' of topic 'outage-a', which is stopped");

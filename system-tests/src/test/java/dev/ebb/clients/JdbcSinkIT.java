@@ -16,6 +16,7 @@ import dev.ebb.connectors.jdbc.JdbcSinkFactory;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -75,6 +76,24 @@ class JdbcSinkIT {
     assertThat(database.executeSql(ROWS)).containsExactly("1 b 0.10000000000000000001");
     assertThat(sink.readPositions())
         .isEqualTo(Map.of("cluster", new Position(Map.of(0, 4L), true)));
+  }
+
+  @Test
+  void findsRowsByTheirKeyAlsoIfTheStatisticsAreOfAnEmptyTable() throws Exception {
+    database.executeSql(
+        """
+        ALTER TABLE "Truck state" ADD read_row_count bigint
+          DEFAULT pg_stat_get_xact_tuples_returned('"Truck state"'::regclass)
+            + pg_stat_get_xact_tuples_returned('"Truck state_pkey"'::regclass);
+        ANALYZE "Truck state"
+        """);
+    writeValues(
+        IntStream.range(0, 1000)
+            .mapToObj("{\"truckId\": %d, \"fuel\": 1}"::formatted)
+            .toArray(String[]::new));
+
+    assertThat(database.executeSql("SELECT max(read_row_count) FROM \"Truck state\""))
+        .containsExactly("0");
   }
 
   @Test

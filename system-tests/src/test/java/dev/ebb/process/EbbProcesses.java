@@ -74,6 +74,13 @@ public final class EbbProcesses {
     }
   }
 
+  String fetchMetrics() throws IOException {
+    URI url = URI.create(urlOption.substring("--url=".length()) + "/metrics");
+    try (InputStream body = url.toURL().openStream()) {
+      return new String(body.readAllBytes(), StandardCharsets.UTF_8);
+    }
+  }
+
   public void stopProcesses() {
     processes.forEach(Process::destroy);
     processes.forEach(process -> process.onExit().join());

@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -23,6 +24,10 @@ class StoredDataIT {
   private static final int KEY_COUNT = 20;
   private static final int FIRST_ROUND_OF_VERSION_2 = 100;
   private static final int ROUND_COUNT = 400;
+
+  /** They have JSON in their keys and state, and fewer stages than later archives. */
+  private static final Set<String> ARCHIVES_BEFORE_0_4_0 =
+      Set.of("0.1.0.tar.gz", "312eaa11.tar.gz", "7cd95514.tar.gz", "ef116280.tar.gz");
 
   @TempDir private Path directory;
   private EbbProcesses ebb;
@@ -49,9 +54,9 @@ class StoredDataIT {
     ebb.extractArchive(archive);
 
     ebb.startCluster(0);
-    sendRounds(300);
+    sendRounds(archive, 300);
 
-    verifyOutputs(List.of("1", "2"));
+    verifyOutputs(archive, List.of("1", "2"));
   }
 
   @ParameterizedTest
@@ -61,19 +66,23 @@ class StoredDataIT {
 
     ebb.runEbb("restore", "backup", "--store=data-1/store", "--shards=3");
     ebb.startCluster(1);
-    sendRounds(200);
+    sendRounds(archive, 200);
 
-    verifyOutputs(List.of("1"));
+    verifyOutputs(archive, List.of("1"));
+  }
+
+  private static boolean isBefore040(Path archive) {
+    return ARCHIVES_BEFORE_0_4_0.contains(archive.getFileName().toString());
   }
 
   /**
-   * Sends some before or during the cluster's own deploy of the binary form, and the others after
-   * it.
+   * Sends some before or during an older cluster's own deploy of the binary form, and the others
+   * after it.
    */
-  private void sendRounds(int firstRound) throws Exception {
+  private void sendRounds(Path archive, int firstRound) throws Exception {
     int middleRound = (firstRound + ROUND_COUNT) / 2;
     sendRounds(firstRound, middleRound);
-    ebb.waitForVersion(3);
+    ebb.waitForVersion(isBefore040(archive) ? 3 : 2);
     sendRounds(middleRound, ROUND_COUNT);
   }
 
@@ -88,7 +97,7 @@ class StoredDataIT {
     ebb.runEbb("produce", "rounds", "rounds.jsonl", "--key=key", ebb.getUrlOption());
   }
 
-  private void verifyOutputs(List<String> notes) throws Exception {
+  private void verifyOutputs(Path archive, List<String> notes) throws Exception {
     verifyTopic("summaries", "new", key -> listSummaries(key, 0));
     verifyTopic("summaries", "readers", key -> listSummaries(key, FIRST_ROUND_OF_VERSION_2));
     verifyTopic("windows", "new", _ -> List.of("0 150", "150 150"));
@@ -100,6 +109,23 @@ class StoredDataIT {
     assertThat(ebb.readLines("dead-letters", "new", _ -> true))
         .containsExactly("{\"key\": \"malformed\"}");
     assertThat(ebb.runEbb("topics", ebb.getUrlOption())).containsPattern("summaries .*876000h");
+    if (!isBefore040(archive)) {
+      verifyLaterStages(notes);
+    }
+  }
+
+  private void verifyLaterStages(List<String> notes) throws Exception {
+    verifyTopic("sliding", "new", _ -> List.of("-120 120", "0 240", "120 240"));
+    verifyTopic("updates", "new", _ -> List.of("ON_TIME 350"));
+    verifyTopic("intervals", "new", _ -> List.of("150", "250"));
+    verifyTopic("versions", "new", _ -> List.of("250"));
+    verifyTopic("unique", "new", _ -> List.of("0", "50", "100", "399"));
+    verifyTopic("indexes", "new", _ -> List.of("range=59850 total=79800"));
+    verifyTopic("calls", "new", _ -> notes);
+    verifyTopic("lookups", "new", _ -> List.of(notes.getLast()));
+    assertThat(ebb.runEbb("dead-letters", ebb.getUrlOption())).contains("discarded");
+    assertThat(ebb.fetchMetrics())
+        .containsPattern("pipeline_counter_total\\{.*\"rounds\".*} 8000\\b");
   }
 
   /**

@@ -19,8 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** A new worker processes live records before its first task, and that changes no result. */
 class WarmUpIT {
-  /** The block of a single send shows a load that is not light, which would skip the warm-up. */
-  private static final int KEY_COUNT = 500;
+  private static final int KEY_COUNT = 100;
 
   @TempDir private Path directory;
   private EbbProcesses ebb;

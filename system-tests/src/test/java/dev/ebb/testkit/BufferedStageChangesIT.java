@@ -13,7 +13,9 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** The changes of stages in docs/upgrades.md, while a record waits between or within them. */
+/**
+ * The changes of stages in docs/reference/deploys.md, while a record waits between or within them.
+ */
 class BufferedStageChangesIT {
   private static final String SOURCE =
       """
@@ -144,7 +146,7 @@ class BufferedStageChangesIT {
           none          | table                  | ok: new=null                     | loss: new
           table         | mark table             | ok: new!=row                     | ok: new=row
           table         | none                   | loss: new                        | ok: new=null
-          unread-table  | table                  | loss: new=row                    | loss: dead letter; dead letter; new
+          unread-table  | table                  | loss: new=row                    | loss: new
           Text          | Renamed                | ok: old; new                     | ok: old; new
           Text          | Other                  | refused                          |
           format        | mark format            | ok: old; new!                    | ok: old; new

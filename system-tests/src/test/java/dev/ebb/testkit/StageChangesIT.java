@@ -12,7 +12,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** The changes of stages, states and keys in docs/upgrades.md, with their rollbacks. */
+/** The changes of stages, states and keys in docs/reference/deploys.md, with their rollbacks. */
 class StageChangesIT {
   private static final String SOURCE =
       """

@@ -17,7 +17,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * The changes of types in docs/upgrades.md, for each codec, use and depth, with their rollbacks.
+ * The changes of types in docs/reference/deploys.md, for each codec, use and depth, with their
+ * rollbacks.
  */
 class TypeChangesIT {
   private static final String SOURCE =

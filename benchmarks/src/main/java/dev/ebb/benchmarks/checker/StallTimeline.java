@@ -27,7 +27,7 @@ public final class StallTimeline {
     long maxLatencyMillis;
   }
 
-  private static final int QUIET_BUCKET_COUNT = 2000 / BUCKET_MILLIS;
+  private static final int ON_TIME_BUCKET_COUNT = 2000 / BUCKET_MILLIS;
 
   private final NavigableMap<Long, Bucket> buckets = new TreeMap<>();
 
@@ -53,7 +53,7 @@ public final class StallTimeline {
     long timelyCount = 0;
     for (var entry : buckets.tailMap(faultIndex, true).entrySet()) {
       Bucket bucket = entry.getValue();
-      if (entry.getKey() - lastLateIndex > QUIET_BUCKET_COUNT) {
+      if (entry.getKey() - lastLateIndex > ON_TIME_BUCKET_COUNT) {
         break;
       }
       if (bucket.timelyCount < bucket.alertCount) {

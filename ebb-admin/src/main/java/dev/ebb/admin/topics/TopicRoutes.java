@@ -23,7 +23,7 @@ import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.databind.util.RawValue;
 
-/** The HTTP API of the topics and the state. docs/topics.md describes it. */
+/** The HTTP API of the topics and the state. docs/reference/topics.md describes it. */
 public final class TopicRoutes {
   public static final int HTTP_TOO_MANY_REQUESTS = 429;
 

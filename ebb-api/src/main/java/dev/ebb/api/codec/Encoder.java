@@ -143,11 +143,11 @@ public final class Encoder {
     if (value >>> MAX_WORD_BITS == 0) {
       writeWordVarLong(value);
     } else {
-      writeHugeVarLong(value);
+      writeWideVarLong(value);
     }
   }
 
-  private void writeHugeVarLong(long value) {
+  private void writeWideVarLong(long value) {
     writeLong(Long.expand(value, ~CONTINUATION_BITS) | CONTINUATION_BITS);
     writeWordVarLong(value >>> MAX_WORD_BITS);
   }

@@ -1,4 +1,7 @@
-/** The interface of sinks, which copy an output topic to another system. See docs/connectors.md. */
+/**
+ * The interface of sinks, which copy an output topic to another system. See
+ * docs/reference/connectors.md.
+ */
 @NullMarked
 package dev.ebb.api.sink;
 

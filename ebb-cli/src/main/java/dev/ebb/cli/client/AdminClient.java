@@ -31,6 +31,7 @@ import tools.jackson.databind.JsonNode;
 public final class AdminClient implements AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
   private static final Duration JOIN_TIMEOUT = Duration.ofMinutes(5);
+  private static final int MAX_PORT = 65_535;
 
   private record JsonResponse(String text, JsonNode tree) {}
 
@@ -41,7 +42,8 @@ public final class AdminClient implements AutoCloseable {
 
   public AdminClient(URI url, @Nullable UserCredentials credentials) {
     if (!List.of("http", "https").contains(String.valueOf(url.getScheme()))
-        || url.getHost() == null) {
+        || url.getHost() == null
+        || url.getPort() > MAX_PORT) {
       throw new ConfigurationException("--url " + url + " is not of the form http://host:port");
     }
     this.url = url;

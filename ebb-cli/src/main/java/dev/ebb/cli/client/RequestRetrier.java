@@ -27,7 +27,7 @@ public final class RequestRetrier {
 
   private final Duration connectTimeout;
   private volatile boolean hasReachedNode;
-  private volatile boolean isQuiet;
+  private volatile boolean isNoticeSuppressed;
 
   /** Waits for a node that has never accepted a connection only as long as a restart takes. */
   public RequestRetrier() {
@@ -56,7 +56,7 @@ public final class RequestRetrier {
       try {
         T response = request.sendRequest(isRetry);
         hasReachedNode = true;
-        isQuiet = true;
+        isNoticeSuppressed = true;
         return response;
       } catch (HttpStatusException response) {
         hasReachedNode = true;
@@ -92,8 +92,8 @@ public final class RequestRetrier {
 
   /** The URL may be wrong, which the user should not learn only after the timeout. */
   private void printFirstFailure(IOException failure, long timeoutNanos) {
-    if (!isQuiet) {
-      isQuiet = true;
+    if (!isNoticeSuppressed) {
+      isNoticeSuppressed = true;
       System.err.printf(
           "%s%s; retrying for %d s%n",
           Failures.MESSAGE_PREFIX, failure.getMessage(), Math.ceilDiv(timeoutNanos, 1_000_000_000));

@@ -31,11 +31,12 @@ final class ConnectorFollower {
 
   /** Returns the exit code, or throws the connector's failure. */
   int runConnector() throws IOException, InterruptedException {
+    // A new JVM is slow to decode its first lease, and no attachment would show a kill meanwhile.
+    String clusterId = client.renewLease(definition).clusterId();
     startConnector();
     if (!definition.isDetached()) {
       Runtime.getRuntime().addShutdownHook(new Thread(this::releaseConnector));
     }
-    String clusterId = client.renewLease(definition).clusterId();
     while (true) {
       ConnectorStatus.Lease lease = client.stayAttached(definition);
       if (!definition.isSource() && !lease.clusterId().equals(clusterId)) {

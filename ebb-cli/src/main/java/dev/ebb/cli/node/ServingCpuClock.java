@@ -60,8 +60,7 @@ final class ServingCpuClock {
   CpuTime getCpuTime() {
     sampleThreads();
     return new CpuTime(
-        (onlyCpu == null ? readServingTicks() : readBusyTicks(onlyCpu) - normalCompilerTicks)
-            * NANOS_PER_TICK,
+        readServingTicks() * NANOS_PER_TICK,
         ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime(),
         getCompilerNanos(),
         backgroundTicks * NANOS_PER_TICK);
@@ -106,8 +105,11 @@ final class ServingCpuClock {
 
   /** Never falls, although each thread's ticks are rounded separately. */
   private long readServingTicks() {
-    long processTicks = readSample(PROCESS_DIRECTORY).orElseThrow().ticks();
-    servingTicks = Math.max(servingTicks, processTicks - compilerTicks - backgroundTicks);
+    long ticks =
+        onlyCpu == null
+            ? readSample(PROCESS_DIRECTORY).orElseThrow().ticks() - compilerTicks - backgroundTicks
+            : readBusyTicks(onlyCpu) - normalCompilerTicks;
+    servingTicks = Math.max(servingTicks, ticks);
     return servingTicks;
   }
 

@@ -25,6 +25,11 @@ public final class PipelineOptions {
 
   @Mixin private CodeOptions code = new CodeOptions();
 
+  /**
+   * Lets each stage run on another worker, but every record then crosses the network and the log at
+   * each stage. It suits a stage that needs a core of its own, and measurements of handoffs: see
+   * journal/decisions/offline-search.md.
+   */
   @Option(names = "--no-chaining", description = "Run every stage as its own chain.")
   private boolean isChainingDisabled;
 

@@ -48,7 +48,7 @@ public final class WarmUpRun implements Cancellable {
    * The run ends after this many consecutive steps with little compilation. In that time, cheap
    * records exceed the calls after which {@code bin/jvm.options} has a method optimized.
    */
-  private static final int MIN_QUIET_STEP_COUNT = 3;
+  private static final int MIN_COMPILER_IDLE_STEP_COUNT = 3;
 
   private static final Duration STEP_DURATION = Duration.ofMillis(500);
   private static final Duration COMPILER_POLL_INTERVAL = Duration.ofMillis(15);
@@ -153,7 +153,7 @@ public final class WarmUpRun implements Cancellable {
 
   private void sendUntilCompiled(SampleLoad load, BooleanSupplier isAwaited) throws IOException {
     try (load) {
-      int quietStepCount = 0;
+      int compilerIdleStepCount = 0;
       do {
         long previousMs = getCompilerTimeMs();
         for (long endNanos = System.nanoTime() + STEP_DURATION.toNanos();
@@ -165,9 +165,11 @@ public final class WarmUpRun implements Cancellable {
         load.sendRedirectedSample();
         load.chooseTaskToMove().ifPresent(cluster::migrateTask);
         long compilerMs = getCompilerTimeMs() - previousMs;
-        quietStepCount =
-            compilerMs > MAX_COMPILER_SHARE * STEP_DURATION.toMillis() ? 0 : quietStepCount + 1;
-      } while (!isAwaited.getAsBoolean() || quietStepCount < MIN_QUIET_STEP_COUNT);
+        compilerIdleStepCount =
+            compilerMs > MAX_COMPILER_SHARE * STEP_DURATION.toMillis()
+                ? 0
+                : compilerIdleStepCount + 1;
+      } while (!isAwaited.getAsBoolean() || compilerIdleStepCount < MIN_COMPILER_IDLE_STEP_COUNT);
     }
   }
 

@@ -13,6 +13,7 @@ import dev.ebb.coordinator.ConnectorStatus;
 import java.io.IOException;
 import java.net.URI;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -22,6 +23,7 @@ class ConnectorFollowerTest {
   private static final int PREPARED_POLL_NUMBER = 3;
 
   private final AtomicInteger pollCount = new AtomicInteger();
+  private final List<String> requestPaths = new CopyOnWriteArrayList<>();
 
   @Test
   void detachesFromARetryingConnectorOnceItIsPrepared() throws Exception {
@@ -44,11 +46,15 @@ class ConnectorFollowerTest {
       server.stop(0);
     }
     assertThat(pollCount).hasValue(PREPARED_POLL_NUMBER);
+    // The server notices a killed command only during an attachment.
+    assertThat(requestPaths)
+        .containsSequence(ConnectorRoutes.START_PATH, ConnectorRoutes.ATTACHMENT_PATH + "sink");
   }
 
   /** Reports "stopped" after too many polls, so that the command ends in any case. */
   private void sendLease(HttpExchange exchange) throws IOException {
     try (exchange) {
+      requestPaths.add(exchange.getRequestURI().getPath());
       if (exchange.getRequestURI().getPath().startsWith(ConnectorRoutes.ATTACHMENT_PATH)) {
         pollCount.incrementAndGet();
       }

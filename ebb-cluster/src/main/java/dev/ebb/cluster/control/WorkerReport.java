@@ -69,6 +69,11 @@ public record WorkerReport(
     return (double) Math.max(totalNanos, busyNanos) / Math.max(intervalNanos * coreCount, 1);
   }
 
+  /** Returns whether runnable work waited for the CPU during most of the interval. */
+  public boolean showsSaturation() {
+    return 2 * saturatedNanos > intervalNanos * coreCount;
+  }
+
   /** Returns the report of an empty interval, with which a worker announces that it has started. */
   public static WorkerReport createEmpty(int coreCount) {
     CpuTime cpuTime = CpuTime.ofLoop(0);

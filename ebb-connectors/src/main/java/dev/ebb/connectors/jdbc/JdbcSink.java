@@ -24,8 +24,15 @@ final class JdbcSink implements TransactionalSink {
   private static final Map<String, String> DRIVER_DEFAULTS =
       Map.of("ApplicationName", "ebb", "socketTimeout", "60", "logServerErrorDetail", "false");
 
-  /** A paused worker would otherwise keep its partitions' offsets locked. */
-  private static final String SESSION_SETUP = "SET idle_in_transaction_session_timeout = '10s'";
+  private static final String SESSION_SETUP =
+      String.join(
+          ";",
+          // A paused worker would otherwise keep its partitions' offsets locked.
+          "SET idle_in_transaction_session_timeout = '10s'",
+          // A plan that was cached while the table was small would scan it for each record.
+          "SET enable_seqscan = off",
+          // That gives a trigger's unavoidable scan a cost at which each call would be compiled.
+          "SET jit = off");
 
   /** The driver would log a URL that it cannot parse, with its password. */
   private static final Logger DRIVER_LOG = Logger.getLogger("org.postgresql");

@@ -81,7 +81,7 @@ final class SinkLane {
             .map(index -> new SinkPartition(services, topic, index, advance::requestRun))
             .toList();
     added.forEach(partition -> assigned.put(partition.getIndex(), partition));
-    if (!added.isEmpty() && session == null) {
+    if (!added.isEmpty()) {
       loop.whenSucceeded(
           services.catalog().describeGroup(services.getGroupId()),
           group -> estimateOffsets(group, added));
@@ -127,10 +127,10 @@ final class SinkLane {
   /** The lag must be right while the target is down, too. */
   private void estimateOffsets(GroupRecord group, List<SinkPartition> partitions) {
     Map<Integer, SinkCursor> cursors = SinkCursor.decodeAll(group);
-    if (session == null) {
-      partitions.forEach(
-          each -> each.seekTo(cursors.getOrDefault(each.getIndex(), SinkCursor.START)));
-    }
+    Set<SinkPartition> claimed = session == null ? Set.of() : session.claims.getPartitions();
+    partitions.stream()
+        .filter(each -> !claimed.contains(each) && !writtenPartitions.contains(each))
+        .forEach(each -> each.seekTo(cursors.getOrDefault(each.getIndex(), SinkCursor.START)));
   }
 
   private void advanceSession() {

@@ -24,6 +24,8 @@ final class SinkPartition {
   /** An operator may have changed the target meanwhile. */
   private static final Duration REJECTION_RETRY_DELAY = Duration.ofSeconds(5);
 
+  private static final int WRITE_GROWTH_FACTOR = 4;
+
   private final SinkServices services;
   private final TopicDescriptor topic;
   private final int index;
@@ -42,12 +44,12 @@ final class SinkPartition {
   /** Non-null while a fetch, a watch or a delay is pending. */
   private @Nullable Cancellable wait;
 
-  /**
-   * A record before this offset may be rejected, so a write has at most {@link #maxRecordCount}.
-   */
+  /** A record before this offset may be rejected. */
   private long suspectEndOffset;
 
-  private int maxRecordCount;
+  /** For one write. After a rejection it grows by steps, since further ones are likely. */
+  private int maxRecordCount = Integer.MAX_VALUE;
+
   private boolean skipsNextRecord;
   private boolean isRejected;
   private @Nullable Problem problem;
@@ -123,7 +125,7 @@ final class SinkPartition {
     if (skipsNextRecord) {
       return new SinkBatch(index, offset, recordsOffset + 1, List.of());
     }
-    int maxCount = isSuspect() ? Math.min(maxRecordCount, records.size()) : records.size();
+    int maxCount = Math.min(maxRecordCount, records.size());
     int count = 0;
     do {
       limit.addRecord(records.get(count++));
@@ -136,6 +138,9 @@ final class SinkPartition {
     records = count == records.size() ? List.of() : records.subList(count, records.size());
     offset = batch.endOffset();
     recordsOffset = offset;
+    if (!isSuspect()) {
+      maxRecordCount = Math.max(maxRecordCount, WRITE_GROWTH_FACTOR * count);
+    }
     skipsNextRecord = false;
     isRejected = false;
     problem = null;

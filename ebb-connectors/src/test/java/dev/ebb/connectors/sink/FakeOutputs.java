@@ -23,6 +23,8 @@ final class FakeOutputs {
   /** The {@code maxBytes} of each partition's latest read. */
   final Map<Integer, Integer> readLimits = new HashMap<>();
 
+  int maxFetchedRecords = 50;
+
   final long[] startOffsets = new long[TOPIC.partitionCount()];
   private final long[] endOffsets = new long[TOPIC.partitionCount()];
   private final Set<Runnable> watchers = new LinkedHashSet<>();
@@ -53,7 +55,7 @@ final class FakeOutputs {
         long baseOffset = Math.max(offset, startOffsets[partition]);
         List<Message> messages =
             LongStream.range(baseOffset, endOffsets[partition])
-                .limit(50)
+                .limit(maxFetchedRecords)
                 .mapToObj(each -> new Message(null, Bytes.encodeUtf8(partition + ":" + each)))
                 .toList();
         callback.accept(

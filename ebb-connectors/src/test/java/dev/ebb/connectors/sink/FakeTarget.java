@@ -30,6 +30,7 @@ final class FakeTarget {
   }
 
   final List<String> values = new ArrayList<>();
+  final List<Integer> writeSizes = new ArrayList<>();
   final Set<String> rejectedValues = new HashSet<>();
   final Set<String> fencedWriterIds = new HashSet<>();
   final SequencedMap<String, TransactionalSink.Position> positions = new LinkedHashMap<>();
@@ -83,6 +84,7 @@ final class FakeTarget {
       }
       batch.messages().forEach(message -> written.add(message.value().decodeUtf8()));
     }
+    writeSizes.add(written.size());
     if (!Collections.disjoint(written, rejectedValues)) {
       throw new RejectedRecordException("too large");
     }

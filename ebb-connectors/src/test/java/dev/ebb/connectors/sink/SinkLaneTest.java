@@ -184,6 +184,20 @@ class SinkLaneTest {
     assertThat(target.values).containsExactly("0:0", "0:1", "0:3", "0:4");
   }
 
+  @Test
+  void sendsFewRecordsPerSkippedRecordAfterLargeWrites() {
+    startSink(Kind.COMPARING, true, List.of());
+    IntStream.range(20_000, 20_200).forEach(offset -> target.rejectedValues.add("0:" + offset));
+    outputs.maxFetchedRecords = 15_000;
+    outputs.appendRecords(0, 40_000);
+    startWorker().assignPartitions(Set.of(0));
+    simulation.runFor(Duration.ofMinutes(10));
+
+    assertThat(target.values).hasSize(39_800);
+    assertThat(target.writeSizes.stream().mapToInt(size -> size).sum()).isLessThan(80_000);
+    assertThat(target.writeSizes).hasSizeLessThan(1000);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void skipsDeletedRecordsOnlyIfLossIsAllowed(boolean allowsLoss) {
@@ -237,6 +251,24 @@ class SinkLaneTest {
         .asString()
         .contains("RETRYING", "connection is reset");
     assertThat(callCount).hasValueLessThan(20);
+  }
+
+  @Test
+  void reportsTheLagOfAPartitionThatAnOpenWriterCannotTakeOver() {
+    startSink(Kind.FENCING, false, List.of());
+    outputs.appendRecords(0, 10);
+    Worker first = startWorker();
+    first.assignPartitions(Set.of(0));
+    Worker second = startWorker();
+    second.assignPartitions(Set.of(1));
+    simulation.runFor(SETTLING_TIME);
+    first.machine.kill();
+    target.shouldFail = () -> true;
+    outputs.appendRecords(0, 7);
+    second.assignPartitions(Set.of(0, 1));
+    simulation.runFor(SETTLING_TIME);
+
+    assertThat(second.lane.takeProgress().lagRecords()).isEqualTo(7);
   }
 
   private void startSink(Kind kind, boolean allowsLoss, List<String> skippedIds) {

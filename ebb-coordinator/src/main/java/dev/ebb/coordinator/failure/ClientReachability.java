@@ -5,6 +5,7 @@ import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.control.ControlMessage;
 import dev.ebb.cluster.control.Route;
+import dev.ebb.cluster.control.WorkerReport;
 import dev.ebb.coordinator.state.ClusterState;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -70,6 +71,16 @@ public final class ClientReachability {
       expectationTimesMs.remove(worker);
     }
     activity.refreshingClients().forEach(client -> extendSeries(refreshesByClient, client));
+  }
+
+  /**
+   * Backpressure has both signs too: the delayed requests time out, and a producer whose buffer is
+   * full sends nothing to the other workers.
+   */
+  public void recordReport(WorkerReport report) {
+    if (report.throttledBatches() > 0) {
+      disturbanceMs = clockMs;
+    }
   }
 
   /** Clients must follow a partition, also to a worker that they have never reached. */

@@ -12,7 +12,8 @@ import java.util.stream.Collectors;
  * @param longestWait the label of the {@link WaitKind} that delayed the late outputs most, or
  *     "untraced"
  * @param node the node that caused most of that wait
- * @param cause the label of a {@link Stall}, or another cause that docs/monitoring.md lists
+ * @param cause the label of a {@link Stall}, or another cause that docs/reference/monitoring.md
+ *     lists
  * @param waitsMs the late outputs' mean time in each wait
  * @param stallsMs the highest value of each stall in the reports of {@code node}
  */

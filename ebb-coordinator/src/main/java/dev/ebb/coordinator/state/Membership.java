@@ -172,7 +172,7 @@ public final class Membership {
     if (!descriptor.isWorker()) {
       allocatedNodes.remove(node);
     } else if (!isStandby) {
-      allocate(node);
+      markAllocated(node);
     }
     put(new Member(descriptor, ++lastGeneration, isStandby ? Status.STANDBY : Status.ACTIVE));
     return ACCEPTED;
@@ -209,8 +209,12 @@ public final class Membership {
   }
 
   Outcome allocate(NodeId node) {
-    allocatedNodes.add(node);
-    releasedNodes.remove(node);
+    // A leader selects a coordinator that has not joined yet, since that may be a worker too.
+    Member member = members.get(node);
+    if (member != null && member.status() != Status.FENCED && !member.descriptor().isWorker()) {
+      return reject(node + " is not a worker");
+    }
+    markAllocated(node);
     return ACCEPTED;
   }
 
@@ -243,6 +247,11 @@ public final class Membership {
         List.copyOf(allocatedNodes),
         List.copyOf(releasedNodes),
         List.copyOf(cordonedNodes));
+  }
+
+  private void markAllocated(NodeId node) {
+    allocatedNodes.add(node);
+    releasedNodes.remove(node);
   }
 
   private void put(Member member) {

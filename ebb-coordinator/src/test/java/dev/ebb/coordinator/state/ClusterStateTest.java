@@ -221,6 +221,23 @@ class ClusterStateTest {
   }
 
   @Test
+  void nodeWithoutTheWorkerRoleIsNeverAllocated() {
+    var node = new NodeId(4);
+    assertAccepted(new AllocateWorker(node));
+    var descriptor =
+        createDescriptor(
+            new Incarnation(node, 40), new Address("host", 1), /* isCoordinator= */ true);
+    assertAccepted(new Join(descriptor, 0, false));
+    assertThat(state.getMembership().getAllocatedNodes()).doesNotContain(node);
+
+    assertRejected(new AllocateWorker(node));
+    assertThat(state.getMembership().getAllocatedNodes()).doesNotContain(node);
+
+    assertAccepted(createJoin(new Incarnation(node, 41), false));
+    assertThat(state.getMembership().getAllocatedNodes()).contains(node);
+  }
+
+  @Test
   void restoredSnapshotContinuesLikeTheOriginal() {
     addSegment(A, 0, 0, 10);
     assertAccepted(new TransferTask(TASK, 1, B, 10, 0));

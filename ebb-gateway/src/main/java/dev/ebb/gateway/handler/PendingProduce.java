@@ -24,13 +24,11 @@ final class PendingProduce {
   private static final Duration LEADER_TIMEOUT = Duration.ofMillis(100);
   private static final Duration LEADER_POLL_INTERVAL = Duration.ofMillis(2);
 
-  /** Short, because it pauses all partitions of the connection; a refused batch backs off too. */
-  private static final int THROTTLE_TIME_MS = 20;
-
   private final EventLoop loop;
   private final TopicDirectory directory;
   private final SequenceGaps gaps;
   private final RedirectDelays redirectDelays;
+  private final RetryThrottle throttle;
   private final PersistenceMarks marks;
   private final short markCode;
   private final Exchange exchange;
@@ -41,6 +39,7 @@ final class PendingProduce {
   /** One step per awaited result, and one for the handler's pass over the request. */
   private int pendingStepCount = 1;
 
+  private long refusedBytes;
   private boolean hasOfferedAll;
   private boolean redirectsLibrdkafka;
 
@@ -49,6 +48,7 @@ final class PendingProduce {
       TopicDirectory directory,
       SequenceGaps gaps,
       RedirectDelays redirectDelays,
+      RetryThrottle throttle,
       PersistenceMarks marks,
       short markCode,
       Exchange exchange,
@@ -57,6 +57,7 @@ final class PendingProduce {
     this.directory = directory;
     this.gaps = gaps;
     this.redirectDelays = redirectDelays;
+    this.throttle = throttle;
     this.marks = marks;
     this.markCode = markCode;
     this.exchange = exchange;
@@ -78,6 +79,7 @@ final class PendingProduce {
   Consumer<ProduceResult> expectResult(
       TopicDescriptor topic,
       PartitionProduceResponse partition,
+      int sizeBytes,
       PersistenceMarks.@Nullable BatchRange batch) {
     pendingStepCount++;
     var sender =
@@ -122,7 +124,7 @@ final class PendingProduce {
               .setErrorCode(Errors.NOT_ENOUGH_REPLICAS.code())
               .setErrorMessage(
                   "backpressure: the partition has no capacity, or awaits an earlier batch");
-          response.setThrottleTimeMs(THROTTLE_TIME_MS);
+          refusedBytes += Math.max(1, sizeBytes);
         }
         case ProduceResult.StaleEpoch() ->
             partition.setErrorCode(Errors.INVALID_PRODUCER_EPOCH.code());
@@ -158,6 +160,9 @@ final class PendingProduce {
 
   private void completeStep() {
     if (--pendingStepCount == 0) {
+      if (refusedBytes > 0) {
+        response.setThrottleTimeMs(throttle.scheduleRetryMs(refusedBytes));
+      }
       respondWhenLeadersAreKnown(loop.getNanoTime() + LEADER_TIMEOUT.toNanos());
     }
   }

@@ -58,6 +58,7 @@ public final class ProduceHandler {
   private final PartitionWriter writer;
   private final KafkaJsWriter kafkaJsWriter;
   private final RedirectDelays redirectDelays;
+  private final RetryThrottle throttle;
   private final PersistenceMarks marks = new PersistenceMarks();
   private final SequenceGaps gaps = new SequenceGaps();
   private final SequencedSet<Long> refreshedProducerIds = new LinkedHashSet<>();
@@ -74,6 +75,7 @@ public final class ProduceHandler {
     this.writer = writer;
     this.kafkaJsWriter = new KafkaJsWriter(loop);
     this.redirectDelays = new RedirectDelays(loop);
+    this.throttle = new RetryThrottle(loop::getNanoTime, service::isSaturated);
     this.service = service;
     this.directory = directory;
     this.nextWarningNanos = loop.getNanoTime();
@@ -88,6 +90,7 @@ public final class ProduceHandler {
             directory,
             gaps,
             redirectDelays,
+            throttle,
             marks,
             PersistenceMarks.chooseMarkCode(request, exchange),
             exchange,
@@ -118,6 +121,7 @@ public final class ProduceHandler {
       for (PartitionProduceData data : topicData.partitionData()) {
         var response = new PartitionProduceResponse().setIndex(data.index()).setBaseOffset(-1);
         responses.add(response);
+        int sizeBytes = data.records() == null ? 0 : data.records().sizeInBytes();
         try {
           TopicDescriptor input = checkWritable(topic, data.index());
           checkProducerId(data.records(), exchange);
@@ -135,13 +139,18 @@ public final class ProduceHandler {
                   data.index(),
                   batch,
                   pending.expectResult(
-                      input, response, PersistenceMarks.BatchRange.of(batch.logged())));
+                      input, response, sizeBytes, PersistenceMarks.BatchRange.of(batch.logged())));
             } else {
               kafkaJsRequest.addBatch(
-                  input, batch, response, () -> pending.expectResult(input, response, null));
+                  input,
+                  batch,
+                  response,
+                  () -> pending.expectResult(input, response, sizeBytes, null));
             }
           } else {
-            pending.expectResult(input, response, null).accept(new ProduceResult.Refused());
+            pending
+                .expectResult(input, response, sizeBytes, null)
+                .accept(new ProduceResult.Refused());
           }
         } catch (ApiException e) {
           rejectBatch(exchange, response, e);

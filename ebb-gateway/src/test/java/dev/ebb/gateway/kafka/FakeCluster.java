@@ -60,6 +60,7 @@ public final class FakeCluster implements AfterEachCallback {
   private final AtomicLong discardedCount = new AtomicLong();
   private long nextProducerId;
   private boolean isIsolated;
+  private volatile boolean isSaturated;
   private int silentNode = -1;
 
   FakeCluster() {
@@ -224,6 +225,10 @@ public final class FakeCluster implements AfterEachCallback {
     }
   }
 
+  void saturateWorkers() {
+    isSaturated = true;
+  }
+
   private final class Worker implements TopicService {
     private final int node;
     private boolean hasCrashed;
@@ -240,6 +245,11 @@ public final class FakeCluster implements AfterEachCallback {
           refusals.add(description);
         }
       };
+    }
+
+    @Override
+    public boolean isSaturated() {
+      return isSaturated;
     }
 
     @Override

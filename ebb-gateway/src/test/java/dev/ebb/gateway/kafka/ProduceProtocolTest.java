@@ -57,6 +57,15 @@ class ProduceProtocolTest {
   }
 
   @Test
+  void saturatedWorkerThrottlesOnlyRefusalsAndByTheirSize() throws IOException {
+    cluster.saturateWorkers();
+    String value = "x".repeat(400_000);
+
+    assertThat(produceBatch(0, encodeValue(1, value)).throttleTimeMs()).isEqualTo(200);
+    assertThat(produceBatch(0, encodeValue(0, value)).throttleTimeMs()).isZero();
+  }
+
+  @Test
   void rejectsStaleEpoch() throws IOException {
     byte[] batch = encodeValue(0, "value");
     assertThat(getError(editBatch(batch, buffer -> buffer.putShort(51, (short) 1))))

@@ -21,6 +21,7 @@ public final class DeltaReader implements AutoCloseable {
 
   public DeltaReader(EventLoop loop, Network network, MetadataClient metadata, LogMetadata log) {
     this.loop = loop;
+    var connections = RecoveryConnections.createBounded(loop, network);
     // One reader per segment, since the log may have gaps.
     log.segments().stream()
         .filter(segment -> !segment.isDiscarded())
@@ -32,7 +33,8 @@ public final class DeltaReader implements AutoCloseable {
                     Math.max(extent.startIndex(), log.durableEndIndex()),
                     extent.endIndex()))
         .forEach(
-            range -> readers.add(new LogReader(loop, network, metadata, range, DeltaParts.TAG)));
+            range ->
+                readers.add(new LogReader(loop, connections, metadata, range, DeltaParts.TAG)));
     readNext();
   }
 

@@ -6,7 +6,6 @@ import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.control.MetadataClient;
 import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.EventLoop;
-import dev.ebb.cluster.io.Network;
 import dev.ebb.cluster.metadata.LogMetadata;
 import dev.ebb.cluster.metadata.LogRange;
 import dev.ebb.cluster.metadata.Member;
@@ -52,11 +51,15 @@ public final class LogReader implements AutoCloseable {
    * waits until the log is sealed.
    */
   public LogReader(
-      EventLoop loop, Network network, MetadataClient metadata, LogRange range, long tag) {
+      EventLoop loop,
+      RecoveryConnections connections,
+      MetadataClient metadata,
+      LogRange range,
+      long tag) {
     this.loop = loop;
-    this.localAddress = network.getAddress();
+    this.localAddress = connections.getLocalAddress();
     this.metadata = metadata;
-    this.client = new RecoveryClient(loop, network);
+    this.client = new RecoveryClient(loop, connections);
     this.range = range;
     this.tag = tag;
     nextIndex = range.startIndex();

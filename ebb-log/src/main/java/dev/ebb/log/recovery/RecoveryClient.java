@@ -5,7 +5,6 @@ import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.Connection;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.Network;
-import dev.ebb.cluster.io.Receiver;
 import dev.ebb.log.Entry;
 import dev.ebb.log.RecoveryMessage;
 import java.time.Duration;
@@ -14,10 +13,8 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Iterator;
-import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -25,7 +22,6 @@ import java.util.function.Consumer;
 public final class RecoveryClient implements AutoCloseable {
   private static final Duration INITIAL_SILENCE_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration MAX_READ_SILENCE_TIMEOUT = Duration.ofSeconds(16);
-  private static final Duration IDLE_TIMEOUT = Duration.ofMillis(500);
 
   /** Ends a call to a replica whose disk hangs. A repeated scan or copy resumes where it was. */
   private static final int MAX_HEARTBEATS = 80;
@@ -34,20 +30,18 @@ public final class RecoveryClient implements AutoCloseable {
   public record Source(Address address, RecoveryMessage.Read request) {}
 
   private final EventLoop loop;
-  private final Network network;
-  private final Map<Connection<RecoveryMessage>, Call<?>> calls = new LinkedHashMap<>();
-
-  /** A handshake takes longer than a read, so the next call reuses an answered connection. */
-  private final Map<Address, Connection<RecoveryMessage>> idleConnections = new LinkedHashMap<>();
-
-  private final Receiver<RecoveryMessage> dispatcher = new Dispatcher();
+  private final RecoveryConnections connections;
+  private final Set<Call<?>> calls = new LinkedHashSet<>();
   private final Set<Address> timedOutAddresses = new HashSet<>();
-  private Cancellable idleTimer = () -> {};
   private Duration readSilenceTimeout = INITIAL_SILENCE_TIMEOUT;
 
   public RecoveryClient(EventLoop loop, Network network) {
+    this(loop, RecoveryConnections.createUnbounded(loop, network));
+  }
+
+  RecoveryClient(EventLoop loop, RecoveryConnections connections) {
     this.loop = loop;
-    this.network = network;
+    this.connections = connections;
   }
 
   <R extends RecoveryMessage> void call(
@@ -56,8 +50,8 @@ public final class RecoveryClient implements AutoCloseable {
       Class<R> responseType,
       Consumer<R> onResponse,
       Consumer<String> onFailure) {
-    new Call<>(address, responseType, INITIAL_SILENCE_TIMEOUT, onResponse, onFailure)
-        .start(request);
+    new Call<>(address, request, responseType, INITIAL_SILENCE_TIMEOUT, onResponse, onFailure)
+        .start();
   }
 
   /**
@@ -72,8 +66,7 @@ public final class RecoveryClient implements AutoCloseable {
 
   @Override
   public void close() {
-    List.copyOf(calls.values()).forEach(Call::cancel);
-    closeIdleConnections();
+    List.copyOf(calls).forEach(call -> call.endCall(/* isAnswered= */ false));
   }
 
   private void readFromNext(
@@ -102,105 +95,72 @@ public final class RecoveryClient implements AutoCloseable {
         };
     new Call<>(
             source.address(),
+            source.request(),
             RecoveryMessage.Entries.class,
             readSilenceTimeout,
             onResponse,
             tryNext)
-        .start(source.request());
+        .start();
   }
 
-  private void releaseConnection(Address address, Connection<RecoveryMessage> connection) {
-    if (idleConnections.putIfAbsent(address, connection) != null) {
-      connection.close();
-    }
-    idleTimer.cancel();
-    idleTimer = loop.schedule(IDLE_TIMEOUT, this::closeIdleConnections);
-  }
-
-  private void closeIdleConnections() {
-    idleTimer.cancel();
-    idleConnections.values().forEach(Connection::close);
-    idleConnections.clear();
-  }
-
-  private void recordTimeout(Address address) {
-    timedOutAddresses.add(address);
-    // A large response on a slow link looks like silence, so a fixed timeout might never suffice.
-    readSilenceTimeout =
-        Collections.min(List.of(readSilenceTimeout.multipliedBy(2), MAX_READ_SILENCE_TIMEOUT));
-  }
-
-  private final class Dispatcher implements Receiver<RecoveryMessage> {
-    @Override
-    public void onMessage(Connection<RecoveryMessage> source, RecoveryMessage message) {
-      Call<?> call = calls.get(source);
-      if (call != null) {
-        call.onMessage(source, message);
-      }
-    }
-
-    @Override
-    public void onClose(Connection<RecoveryMessage> source) {
-      idleConnections.values().remove(source);
-      Call<?> call = calls.get(source);
-      if (call != null) {
-        call.onClose(source);
-      }
-    }
-  }
-
-  private final class Call<R extends RecoveryMessage> implements Receiver<RecoveryMessage> {
+  private final class Call<R extends RecoveryMessage> implements RecoveryConnections.Call {
     private final Address address;
+    private final RecoveryMessage request;
     private final Class<R> responseType;
     private final Duration silenceTimeout;
     private final Consumer<R> onResponse;
     private final Consumer<String> onFailure;
-    private final Connection<RecoveryMessage> connection;
     private Cancellable timer = () -> {};
     private int heartbeatCount;
 
     Call(
         Address address,
+        RecoveryMessage request,
         Class<R> responseType,
         Duration silenceTimeout,
         Consumer<R> onResponse,
         Consumer<String> onFailure) {
       this.address = address;
+      this.request = request;
       this.responseType = responseType;
       this.silenceTimeout = silenceTimeout;
       this.onResponse = onResponse;
       this.onFailure = onFailure;
-      connection =
-          Objects.requireNonNullElseGet(
-              idleConnections.remove(address),
-              () -> network.connect(address, RecoveryMessage.PROTOCOL, loop, dispatcher));
     }
 
-    void start(RecoveryMessage request) {
-      calls.put(connection, this);
+    void start() {
+      calls.add(this);
+      connections.addCall(address, this);
+    }
+
+    @Override
+    public void onConnectionAssigned(Connection<RecoveryMessage> connection) {
       connection.send(request);
       restartTimer();
     }
 
     @Override
-    public void onMessage(Connection<RecoveryMessage> source, RecoveryMessage message) {
+    public void onMessage(RecoveryMessage message) {
       if (message instanceof RecoveryMessage.Pending) {
         if (++heartbeatCount < MAX_HEARTBEATS) {
           restartTimer();
         }
       } else if (!responseType.isInstance(message)) {
         fail(message instanceof RecoveryMessage.Failure(String reason) ? reason : "wrong response");
-      } else {
-        timer.cancel();
-        calls.remove(connection);
-        releaseConnection(address, connection);
+      } else if (endCall(/* isAnswered= */ true)) {
         onResponse.accept(responseType.cast(message));
       }
     }
 
     @Override
-    public void onClose(Connection<RecoveryMessage> source) {
+    public void onClose() {
       fail("the connection closed");
+    }
+
+    @Override
+    public void onTimeout() {
+      timedOutAddresses.add(address);
+      fail("it does not respond");
     }
 
     private void restartTimer() {
@@ -209,22 +169,26 @@ public final class RecoveryClient implements AutoCloseable {
           loop.schedule(
               silenceTimeout,
               () -> {
-                recordTimeout(address);
-                fail("it does not respond");
+                // A large response on a slow link looks like silence, so a fixed timeout might
+                // never suffice.
+                readSilenceTimeout =
+                    Collections.min(
+                        List.of(readSilenceTimeout.multipliedBy(2), MAX_READ_SILENCE_TIMEOUT));
+                connections.timeOutCall(address, this);
               });
     }
 
     private void fail(String reason) {
-      if (cancel()) {
+      if (endCall(/* isAnswered= */ false)) {
         onFailure.accept(reason);
       }
     }
 
     /** Returns false if the call had already ended. */
-    private boolean cancel() {
+    private boolean endCall(boolean isAnswered) {
       timer.cancel();
-      connection.close();
-      return calls.remove(connection) != null;
+      connections.removeCall(address, this, isAnswered);
+      return calls.remove(this);
     }
   }
 }

@@ -12,7 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The layout of a segment file, which docs/log.md describes. Numbers are big-endian. */
+/** The layout of a segment file, which docs/internals/log.md describes. Numbers are big-endian. */
 final class SegmentFormat {
   /** The file header fills the first block, and the first entry follows it. */
   static final int FILE_HEADER_BYTES = DiskFile.ALIGNMENT;

@@ -116,7 +116,10 @@ public final class CostBasedPlanner implements Planner {
             && (demand.isSaturated() || Math.round(busySeconds) >= Tuning.TRANSIENT_SECONDS);
     if (forecast.trend() == Forecast.Trend.RISING) {
       // Workers on a ramp also copy state and compile, and are always just short of a scale-out.
-      present = present.copyWithModel(present.getModel().withTargetLoad(Tuning.MIN_TARGET_LOAD));
+      double rampLoad =
+          Math.max(
+              Tuning.MIN_TARGET_LOAD, present.getModel().getTargetLoad() - Tuning.RAMP_HEADROOM);
+      present = present.copyWithModel(present.getModel().withTargetLoad(rampLoad));
     }
     int minCount = Math.max(policy.minWorkers(), countPermanentWorkers(snapshot));
     Optimizer.Solution solution =

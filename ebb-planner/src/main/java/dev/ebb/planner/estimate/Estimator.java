@@ -91,6 +91,7 @@ public final class Estimator {
     Placement placement = createPlacement(snapshot, flushInterval);
     observations.forEach(observation -> explainLoad(observation, placement));
 
+    machines.values().forEach(machine -> machine.updateResidual(costs, elapsedSeconds));
     addTraces(observations, placement, flushInterval, latencyLimit);
     targetLoad.advanceTime(elapsedSeconds);
     Set<NodeId> nodes =
@@ -130,7 +131,10 @@ public final class Estimator {
     for (Observation observation : observations) {
       MachineStatistics machine = getMachine(observation.node());
       Observation previous = machine.findCurrent(observation.arrivalNanos());
-      machine.addObservation(observation);
+      machine.addObservation(
+          observation,
+          observation.report().tasks().stream()
+              .anyMatch(task -> getTask(task.task()).hasOtherReporter(observation.node())));
       if (previous != null && machine.getSecondsSinceMove() > Tuning.TRANSIENT_SECONDS) {
         noiseEstimator.addChange(previous, observation);
       }
@@ -141,7 +145,7 @@ public final class Estimator {
     if (!areManyWorkersSaturated()) {
       machines.forEach(
           (node, machine) -> {
-            if (machine.isSaturated()) {
+            if (machine.isSlow()) {
               machine.restartMeans();
             }
           });
@@ -176,7 +180,8 @@ public final class Estimator {
         TaskStatistics task = getTask(report.task());
         double recordNanos = task.computeRecordNanos(executionNanos.get(report.task().chain()));
         task.updateQueueDelay(recordNanos, observation.getSeconds());
-        if (observation.isRepresentative()) {
+        if (observation.isRepresentative()
+            && !getMachine(observation.node()).isAbsorbingArrivals()) {
           workNanos.put(
               report.task(),
               task.isLagging() && observation.isSaturated() && task.getArrivalRate() > 0
@@ -332,8 +337,7 @@ public final class Estimator {
                     getMachine(slot.node())
                         .toMachine(
                             slot,
-                            costs,
-                            isFewSaturated && getMachine(slot.node()).isSaturated()
+                            isFewSaturated && getMachine(slot.node()).isSlow()
                                 ? 2 * Tuning.LOAD_TOLERANCE
                                 : 0))
             .toList(),

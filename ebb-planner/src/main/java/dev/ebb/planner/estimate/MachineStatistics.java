@@ -21,12 +21,16 @@ final class MachineStatistics {
   private final DecayingMean load = new DecayingMean();
   private final Map<CostTerm, DecayingMean> amounts = new EnumMap<>(CostTerm.class);
   private @Nullable Observation latest;
+  private double residualLoad;
   private double saturatedSeconds;
   private double throttledSeconds;
   private double secondsSinceMove;
+  private double secondsSinceArrival = Double.POSITIVE_INFINITY;
 
-  void addObservation(Observation observation) {
+  /** {@code hasArrival} is whether {@code observation} has a task that another worker had. */
+  void addObservation(Observation observation, boolean hasArrival) {
     double seconds = observation.getSeconds();
+    secondsSinceArrival = hasArrival ? 0 : secondsSinceArrival + seconds;
     boolean hasMoves =
         latest == null
             || observation.report().tasks().size() != latest.report().tasks().size()
@@ -85,6 +89,19 @@ final class MachineStatistics {
     return Math.round(saturatedSeconds) >= Tuning.TRANSIENT_SECONDS;
   }
 
+  /**
+   * Returns whether the backlog and the cold state of arrived tasks explain a saturation. It then
+   * says nothing about the machine or the tasks, and a further move would only pass it on.
+   */
+  boolean isAbsorbingArrivals() {
+    return saturatedSeconds > 0 && secondsSinceArrival < Tuning.WARM_UP_SECONDS;
+  }
+
+  /** Returns whether the worker is saturated for another reason than arrivals. */
+  boolean isSlow() {
+    return isSaturated() && !isAbsorbingArrivals();
+  }
+
   double getSecondsSinceMove() {
     return secondsSinceMove;
   }
@@ -105,17 +122,30 @@ final class MachineStatistics {
     return 1 / slowdown.computeMean(1);
   }
 
-  /** The residual is that of the present costs and speed, so their changes cancel out. */
-  Machine toMachine(WorkerSlot slot, CostModel costs, double addedLoad) {
-    double speed = getCoreSpeed() * (latest == null ? 1 : latest.getCoreCount());
+  /**
+   * The residual is that of the present costs and speed, so their changes cancel out. A stall of a
+   * few seconds leaves nearly all load unexplained, so it rises slowly: otherwise the worker would
+   * lose all its tasks.
+   */
+  void updateResidual(CostModel costs, double elapsedSeconds) {
     double explainedNanos =
         amounts.entrySet().stream()
             .mapToDouble(entry -> entry.getValue().computeMean(0) * costs.getNanos(entry.getKey()))
             .sum();
-    double residualLoad = load.computeMean(0) - explainedNanos / Numerics.NANOS_PER_SECOND / speed;
+    residualLoad =
+        Math.min(
+            load.computeMean(0) - explainedNanos / Numerics.NANOS_PER_SECOND / getSpeed(),
+            residualLoad + Tuning.MAX_RESIDUAL_RISE * elapsedSeconds);
+  }
+
+  private double getSpeed() {
+    return getCoreSpeed() * (latest == null ? 1 : latest.getCoreCount());
+  }
+
+  Machine toMachine(WorkerSlot slot, double addedLoad) {
     return new Machine(
         slot.node(),
-        speed,
+        getSpeed(),
         getCoreSpeed(),
         residualLoad + addedLoad,
         new StateFootprint(
@@ -125,7 +155,7 @@ final class MachineStatistics {
 
   /** Cold code says little about later costs, but a worker that it saturates must lose tasks. */
   private double getWeight(Observation observation) {
-    return isSaturated() && observation.isRepresentative()
+    return isSlow() && observation.isRepresentative()
         ? observation.getSeconds()
         : observation.weight();
   }

@@ -69,11 +69,17 @@ public record Observation(
 
   /**
    * Returns the execution time of {@code task}, without that in which other threads had the core.
+   * The time for which user code blocks the loop counts, since it moves with the task.
    */
   double getCpuNanos(TaskReport task) {
-    long loopNanos = report.cpuTime().loopNanos();
+    CpuTime cpuTime = report.cpuTime();
+    long otherThreadNanos =
+        Math.max(0, cpuTime.servingNanos() - cpuTime.loopNanos())
+            + cpuTime.compilerNanos()
+            + cpuTime.backgroundNanos();
+    long preemptedNanos = Math.clamp(report.busyNanos() - cpuTime.loopNanos(), 0, otherThreadNanos);
     return task.executionNanos()
-        * (report.busyNanos() <= loopNanos ? 1 : (double) loopNanos / report.busyNanos());
+        * (1 - Numerics.divideOrZero((double) preemptedNanos, (double) report.busyNanos()));
   }
 
   private double toLoad(long nanos) {

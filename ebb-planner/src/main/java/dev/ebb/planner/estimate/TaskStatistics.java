@@ -152,6 +152,11 @@ final class TaskStatistics {
     return secondsSinceLongQueue <= Tuning.TRANSIENT_SECONDS;
   }
 
+  /** Returns whether the latest report came from another worker than {@code node}. */
+  boolean hasOtherReporter(NodeId node) {
+    return reporter != null && !reporter.equals(node);
+  }
+
   double getProcessedRate() {
     return processedRate;
   }

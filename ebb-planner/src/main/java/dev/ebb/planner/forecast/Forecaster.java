@@ -22,8 +22,19 @@ public final class Forecaster {
   private double peakSlope;
   private double peakRate;
 
+  // The same without fading.
+  private double maxSlope;
+  private double maxSeenRate;
+
   private double secondsSinceRamp = Double.POSITIVE_INFINITY;
   private double rampStartRate;
+
+  /** The highest rate that the present ramp has been expected to reach. */
+  private double rampSizingRate;
+
+  /** Whether the samples have been distorted ever since a ramp, which may then be going on. */
+  private boolean mayHideRamp;
+
   private double lastRiseSeconds = Double.NEGATIVE_INFINITY;
 
   public void addSample(double nowSeconds, Demand demand, RateHistory history) {
@@ -37,9 +48,13 @@ public final class Forecaster {
     } else if (nowSeconds - lastRiseSeconds > Tuning.WARM_UP_SECONDS) {
       rampStartRate = trend.computeRate();
     }
+    mayHideRamp =
+        trend.isDistorted() && (mayHideRamp || secondsSinceRamp <= Tuning.SCALE_IN_SECONDS);
     double decay = Numerics.computeDecay(1, Tuning.RAMP_HALF_LIFE_SECONDS);
     peakSlope = Math.max(trend.isDistorted() ? 0 : trend.computeSlope(), decay * peakSlope);
     peakRate = Math.max(trend.computeRate(), decay * peakRate);
+    maxSlope = Math.max(maxSlope, peakSlope);
+    maxSeenRate = Math.max(maxSeenRate, trend.isDistorted() ? 0 : trend.computeRate());
     backlogRecords = demand.backlogRecords();
     backlogGrowth = demand.backlogGrowth();
     secondsSinceCatchUp = demand.isCatchingUp() ? 0 : secondsSinceCatchUp + 1;
@@ -72,12 +87,17 @@ public final class Forecaster {
     double patternRate = pattern == null ? rate : rate * pattern.predictGrowth(leadSeconds);
     double rise = slope * leadSeconds;
     boolean isRampPredicted = patternRate - rate > rise / 2;
+    // Earlier ramps show how steep one gets, up to the rate that they have reached.
+    double steeperSlope =
+        rate < (1 - 2 * Tuning.LOAD_TOLERANCE) * maxSeenRate
+            ? Math.min(Tuning.RAMP_MARGIN * slope, maxSlope)
+            : Tuning.RAMP_MARGIN * slope;
     // A ramp that has come far is more likely to end than to steepen.
     double steeperRate =
         isRampPredicted || trend.isDistorted()
             ? 0
             : Math.min(
-                rate + Tuning.RAMP_MARGIN * rise,
+                rate + steeperSlope * leadSeconds,
                 Tuning.MAX_GROWTH * Tuning.MAX_GROWTH * rampStartRate);
     double rampRate = Math.min(maxRate, Math.max(rate + rise, steeperRate));
     // The backlog grows until the workers help, and they clear it in half as long.
@@ -101,13 +121,14 @@ public final class Forecaster {
       // Noise hides a shallow ramp for seconds at a time.
       kind = Forecast.Trend.RISING;
     }
-    // A rate that has fallen may return as fast as it came. Throttling may hide a ramp that goes
-    // on.
+    // A rate that has fallen may return as fast as it came.
     double returningRate =
         Math.min(
-            rate + peakSlope * leadSeconds,
-            trend.isDistorted() ? maxRate : Math.min(maxRate, peakRate));
-    double keptRate = Math.max(highest.getValue(), returningRate);
+            rate + peakSlope * leadSeconds, mayHideRamp ? maxRate : Math.min(maxRate, peakRate));
+    // One slow second hides a ramp's reserve, which must not release the workers bought for it.
+    rampSizingRate = kind == Forecast.Trend.RISING ? Math.max(rampSizingRate, rampRate) : 0;
+    double keptRate =
+        Math.max(Math.max(highest.getValue(), returningRate), Math.min(maxRate, rampSizingRate));
     return new Forecast(rate, placementRate, highest.getValue(), keptRate, kind, highest.getKey());
   }
 }

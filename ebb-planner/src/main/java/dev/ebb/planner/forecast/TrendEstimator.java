@@ -112,7 +112,15 @@ final class TrendEstimator {
     double seconds = (last.seconds() - first.seconds()) / 2;
     double firstRise = middle.rate() - first.rate();
     // A return to an earlier rate, as after an overload, is no ramp.
-    double earlierRate = blocks.stream().skip(1).mapToDouble(Sample::rate).max().orElseThrow();
+    double earlierRate =
+        blocks.stream()
+            .skip(1)
+            .filter(
+                block ->
+                    block.seconds() >= first.seconds() || block.seconds() <= lastThrottledSeconds)
+            .mapToDouble(Sample::rate)
+            .max()
+            .orElseThrow();
     double latestRate =
         Math.min(last.rate(), summarizeBlock(0, Tuning.TREND_BLOCK_SIZES.getFirst()).rate());
     double minSlope = Math.min(firstRise, latestRate - earlierRate) / seconds;

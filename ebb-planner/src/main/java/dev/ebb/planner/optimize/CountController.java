@@ -92,7 +92,9 @@ final class CountController {
       surplusSeconds = Math.max(0, surplusSeconds - problem.elapsedSeconds());
       return Optional.empty();
     }
-    int fewestCount = searchScaleIn(sized, workerCount, minCount, 0).after().countBins();
+    int stepCount = Math.max(1, (int) (Tuning.MAX_STEP_FRACTION * workerCount));
+    int limitCount = Math.max(minCount, workerCount - stepCount);
+    int fewestCount = searchScaleIn(sized, workerCount, limitCount, 0).after().countBins();
     surplusSeconds = fewestCount < workerCount ? surplusSeconds + problem.elapsedSeconds() : 0;
     if (surplusSeconds < Tuning.SCALE_IN_SECONDS) {
       return Optional.empty();

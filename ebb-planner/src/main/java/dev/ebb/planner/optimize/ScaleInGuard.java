@@ -12,7 +12,6 @@ final class ScaleInGuard {
   /** The count before the latest scale-in, or 0 once that scale-in has been undone. */
   private int countBefore;
 
-  private int countAfter;
   private double secondsSinceRelease;
 
   /** The count that {@link #failedWork} needs, until {@link #remainingSeconds} have passed. */
@@ -23,7 +22,6 @@ final class ScaleInGuard {
 
   void recordScaleIn(Candidate scaleIn) {
     countBefore = scaleIn.before().countBins();
-    countAfter = scaleIn.after().countBins();
     secondsSinceRelease = 0;
   }
 
@@ -34,19 +32,21 @@ final class ScaleInGuard {
       secondsSinceRelease += problem.elapsedSeconds();
     }
     remainingSeconds -= problem.elapsedSeconds();
+    if (!problem.isOverloaded() && remainingSeconds > 0) {
+      // Workers that keep up with more work each show that the overload had another cause.
+      failedWork = Math.max(failedWork, computeWork(problem) * neededCount / runningCount);
+    }
     if (!problem.isOverloaded()
         || problem.bursts().isInProgress()
         || countBefore == 0
         || secondsSinceRelease >= Tuning.WARM_UP_SECONDS) {
       return 0;
     }
-    neededCount = Math.ceilDiv(countBefore + countAfter, 2);
+    neededCount = countBefore;
     failedWork = computeWork(problem);
     remainingSeconds = Tuning.SCALE_IN_RETRY_SECONDS;
-    // The workers that still drain are warm, and help at once.
-    int restoredCount = Math.clamp(runningCount, neededCount, countBefore);
     countBefore = 0;
-    return restoredCount;
+    return neededCount;
   }
 
   /** Returns the fewest workers that a scale-in may leave. It falls with the demand. */

@@ -73,7 +73,7 @@ public final class MoveScheduler {
       boolean canTakeMore =
           (hasBacklog && latest != null)
               ? !latest.isSaturated() || latest.slowdown() < Tuning.MAX_GROWTH
-              : predictPeakLoad(latest, (arriving + work) / speed)
+              : predictPeakLoad(latest, lastingLoad, (arriving + work) / speed)
                   <= loadLimit + 2 * Tuning.LOAD_TOLERANCE;
       if (isSettled || (lastingLoad <= loadLimit && canTakeMore)) {
         next.assignTask(task, target);
@@ -85,11 +85,15 @@ public final class MoveScheduler {
     return owners;
   }
 
-  /** Returns the load of a worker while tasks arrive that cause {@code addedLoad} once warm. */
-  private static double predictPeakLoad(Estimate.@Nullable Measurement latest, double addedLoad) {
+  /**
+   * Returns the load of a worker while tasks arrive that raise it by {@code addedLoad} to {@code
+   * lastingLoad} once warm.
+   */
+  private static double predictPeakLoad(
+      Estimate.@Nullable Measurement latest, double lastingLoad, double addedLoad) {
     if (latest == null) {
       // It is warming up, and receives the state of all its first tasks meanwhile.
-      return (Tuning.COLD_SLOWDOWN + Tuning.MOVE_OVERHEAD) * addedLoad;
+      return lastingLoad + (Tuning.COLD_SLOWDOWN - 1 + Tuning.MOVE_OVERHEAD) * addedLoad;
     }
     double slowdown =
         latest.usage().taskCount() == 0

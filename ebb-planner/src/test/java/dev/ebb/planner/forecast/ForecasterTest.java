@@ -72,6 +72,54 @@ class ForecasterTest {
     assertThat(failedRunCount).isLessThan(10);
   }
 
+  @Test
+  void detectsARampThatFollowsADrop() {
+    List<Forecast> forecasts = listForecasts(110, 0.01, ForecasterTest::getSawtoothRate);
+
+    assertThat(forecasts.subList(80, 110)).allMatch(ForecasterTest::isRamp);
+  }
+
+  @Test
+  void expectsARepeatedRampToBeNoSteeperThanTheFirst() {
+    List<Forecast> forecasts = listForecasts(150, 0.01, ForecasterTest::getSawtoothRate);
+
+    assertThat(forecasts.get(25).sizingRate()).isGreaterThan(3_000);
+    assertThat(forecasts.get(145).sizingRate()).isBetween(2_000.0, 2_600.0);
+  }
+
+  @Test
+  void keepsTheReserveOfARampWhenAWorkerSaturatesForASecond() {
+    var forecaster = new Forecaster();
+    var forecasts = new ArrayList<Forecast>();
+    for (int second = 0; second < 45; second++) {
+      double rate = 1_000 + 10.0 * second;
+      forecaster.addSample(
+          second, new Demand(rate, rate, 0, 0, second == 40, false), RateHistory.EMPTY);
+      forecasts.add(forecaster.createForecast(LEAD_SECONDS));
+    }
+
+    assertThat(forecasts.getLast().keptRate())
+        .isGreaterThanOrEqualTo(forecasts.get(39).sizingRate());
+  }
+
+  @Test
+  void keepsNoReserveForASlowSecondLongAfterARamp() {
+    var forecaster = new Forecaster();
+    var forecasts = new ArrayList<Forecast>();
+    for (int second = 0; second < 85; second++) {
+      double rate = 1_000 + 50.0 * Math.min(second, 30);
+      forecaster.addSample(
+          second, new Demand(rate, rate, 0, 0, second == 80, false), RateHistory.EMPTY);
+      forecasts.add(forecaster.createForecast(LEAD_SECONDS));
+    }
+
+    assertThat(forecasts.getLast().keptRate()).isCloseTo(2_500, withinPercentage(3));
+  }
+
+  private static double getSawtoothRate(int second) {
+    return 1_000 + 20.0 * (second % 60);
+  }
+
   private List<Forecast> listForecasts(int seconds, double noise, IntToDoubleFunction rate) {
     var forecaster = new Forecaster();
     var forecasts = new ArrayList<Forecast>();

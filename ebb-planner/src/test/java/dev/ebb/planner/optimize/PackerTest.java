@@ -15,6 +15,7 @@ import dev.ebb.planner.model.TaskProfile;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.Random;
@@ -52,6 +53,42 @@ class PackerTest {
     System.out.println("Cases by surplus workers: " + caseCountsBySurplus);
     assertThat(caseCountsBySurplus.keySet()).isSubsetOf(0, 1);
     assertThat(caseCountsBySurplus.get(0)).isGreaterThan(CASE_COUNT / 2);
+  }
+
+  @Test
+  void leavesAChainWithoutRecordsOrStateSpread() {
+    LoadModel model = createModel(2, new Random(1));
+    ChainProfile last = model.getChains().getLast();
+    var unused = new ChainProfile(last.descriptor(), 0, 0, new double[2], 0);
+    List<TaskProfile> tasks =
+        createTasks(2, new Random(1)).stream()
+            .map(
+                task ->
+                    new TaskProfile(
+                        task.id(),
+                        task.index(),
+                        task.share(),
+                        new StateFootprint(0, 0),
+                        null,
+                        null))
+            .toList();
+    var placement =
+        new Placement(
+            new LoadModel(
+                    model.getCosts(),
+                    List.of(model.getChains().getFirst(), unused),
+                    Duration.ofMillis(25),
+                    TARGET_LOAD,
+                    model.getRate())
+                .withExtraNanos(/* the ticks of idle tasks */ new double[] {0, 1e6}),
+            tasks,
+            Collections.nCopies(
+                3, new Machine(null, 1, 1, 0, new StateFootprint(DISK_BYTES, DISK_BYTES), true)),
+            _ -> null);
+
+    new Packer(placement).packTasks();
+
+    assertThat(placement.getBins()).extracting(bin -> bin.countTasks(1)).containsExactly(2, 2, 2);
   }
 
   private static boolean isPackedWithinTargets(Placement emptyPlacement) {

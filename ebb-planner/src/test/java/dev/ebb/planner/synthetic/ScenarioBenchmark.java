@@ -66,6 +66,16 @@ final class ScenarioBenchmark {
         "shape-sawtooth",
         seed -> runDay(light, low, second -> 200_000 + 2_000 * (second % 800), seed));
     scenarios.put(
+        "short-sawtooth",
+        seed ->
+            createSettled(Workload.createHeavy(72), low.withNoise(0.3), 4, 20_000, 60, seed)
+                .runProfile(360, second -> 20_000 + 80_000 * (second % 120) / 120.0));
+    scenarios.put(
+        "short-two-peaks",
+        seed ->
+            createSettled(Workload.createHeavy(72), low.withNoise(0.3), 4, 15_000, 60, seed)
+                .runProfile(360, second -> 57_500 - 42_500 * Math.cos(Math.PI * second / 90)));
+    scenarios.put(
         "failure-on-ramp",
         seed -> {
           var cluster = createSettled(light, low, 12, day.applyAsDouble(0), 100, seed);

@@ -22,6 +22,12 @@ public record IngressStall(
     List<Long> delayedProducerIds,
     List<Long> refusedProducerIds,
     long resetDelayMs) {
+  /**
+   * Stands for any producers that may be waiting for a silent previous owner. As a delayed
+   * producer, it prolongs the pending waits by a backoff.
+   */
+  public static final long UNKNOWN_PRODUCER_ID = Long.MIN_VALUE;
+
   /** Each kind includes the earlier ones. The ordinals are logged. */
   public enum Kind {
     /** Only the listed producers were held back. */

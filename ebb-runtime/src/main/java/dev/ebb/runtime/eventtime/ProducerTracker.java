@@ -22,12 +22,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ProducerTracker {
   /** Exceeds librdkafka's default {@code reconnect.backoff.max.ms} by a metadata refresh. */
-  static final long MAX_BACKOFF_MS = 12_000;
+  public static final long MAX_BACKOFF_MS = 12_000;
 
   static final int MAX_PRODUCER_COUNT = 512;
 
   /** librdkafka's default {@code socket.timeout.ms}, for which it waits for a silent worker. */
-  private static final long MAX_REQUEST_TIMEOUT_MS = 60_000;
+  public static final long MAX_REQUEST_TIMEOUT_MS = 60_000;
 
   static final long RECONNECT_TIMEOUT_MS = MAX_REQUEST_TIMEOUT_MS + MAX_BACKOFF_MS;
 
@@ -149,6 +149,10 @@ public final class ProducerTracker {
     }
     if (stall.resetDelayMs() > 0) {
       shortenWaits(stall.resetDelayMs());
+    }
+    if (stall.delayedProducerIds().contains(IngressStall.UNKNOWN_PRODUCER_ID)) {
+      // The holds that have just ended count too, since their deadline may have caused the block.
+      addHold(mergeHoldsAfter(Long.MIN_VALUE), MAX_BACKOFF_MS);
     }
     stall
         .delayedProducerIds()

@@ -39,9 +39,14 @@ public record Edge(int id, Stage upstream, Stage.Input input, Stage target, int 
                     other.upstreamIndex() == upstream.index() && Objects.equals(other.tag(), tag))
             .count();
     return (tag == null ? "" : "side output '" + tag.name() + "' of ")
-        + (upstream.isTopic() ? "topic '" : "stage '")
-        + upstream.name()
-        + "'"
+        + (upstream.isTopic()
+            ? "topic '" + upstream.name() + "'"
+            : formatOutputName(upstream.name()))
         + (earlierUseCount == 0 ? "" : ", use " + (earlierUseCount + 1));
+  }
+
+  /** Returns the {@link #getOutputName} of the first use of a stage's main output. */
+  public static String formatOutputName(String stageName) {
+    return "stage '" + stageName + "'";
   }
 }

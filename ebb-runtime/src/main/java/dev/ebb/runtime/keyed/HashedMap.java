@@ -180,7 +180,7 @@ final class HashedMap<M, V> implements IterableMap<M, V>, Prefetchable {
       selectBucket(index).remove();
     }
     table.select().remove();
-    forgetReads();
+    clearCachedReads();
   }
 
   @Override
@@ -218,7 +218,7 @@ final class HashedMap<M, V> implements IterableMap<M, V>, Prefetchable {
       operationNumber++;
       return;
     }
-    forgetReads();
+    clearCachedReads();
     nowMs = ttl.getNowMs();
     bucket.readEntry(table.select(), nowMs);
     header = MapHeader.decodeEntry(bucket.getEntry());
@@ -227,7 +227,7 @@ final class HashedMap<M, V> implements IterableMap<M, V>, Prefetchable {
     operationNumber = keys.countMapOperation();
   }
 
-  private void forgetReads() {
+  private void clearCachedReads() {
     transactionNumber = NO_TRANSACTION;
   }
 
@@ -235,7 +235,7 @@ final class HashedMap<M, V> implements IterableMap<M, V>, Prefetchable {
     try {
       target.readEntry(table.selectAndRecord(BUCKETS, Codecs.INT, index, 0), nowMs);
     } catch (StateUnavailableException e) {
-      forgetReads();
+      clearCachedReads();
       table.requestEntries(e, BUCKETS, listNearbyBuckets(table.getReadWindow()));
       throw e;
     }
@@ -248,7 +248,7 @@ final class HashedMap<M, V> implements IterableMap<M, V>, Prefetchable {
         bucketIndex = index;
       }
     } catch (StateUnavailableException e) {
-      forgetReads();
+      clearCachedReads();
       table.requestEntries(e, BUCKETS, LongStream.range(0, header.bucketCount()).toArray());
       throw e;
     }
@@ -311,7 +311,7 @@ final class HashedMap<M, V> implements IterableMap<M, V>, Prefetchable {
     }
     if (header.getDeadlineMs() <= nowMs) {
       table.select().remove(); // All buckets are empty or have expired.
-      forgetReads();
+      clearCachedReads();
     } else {
       header.encodeEntry(encodedHeader);
       table.select().putRaw(encodedHeader.asBytes());
@@ -319,7 +319,7 @@ final class HashedMap<M, V> implements IterableMap<M, V>, Prefetchable {
   }
 
   private void addBucket() {
-    forgetReads();
+    clearCachedReads();
     int added = header.bucketCount();
     int parent = MapHeader.getParent(added);
     if (header.hasSingleBucket()) {
@@ -346,7 +346,7 @@ final class HashedMap<M, V> implements IterableMap<M, V>, Prefetchable {
   }
 
   private void removeLastBucket() {
-    forgetReads();
+    clearCachedReads();
     int removed = header.bucketCount() - 1;
     int parent = MapHeader.getParent(removed);
     readBucket(bucket, parent);
@@ -375,7 +375,7 @@ final class HashedMap<M, V> implements IterableMap<M, V>, Prefetchable {
   private void requestLargeValues(StateUnavailableException miss) {
     long[] indexes = listNearbyBuckets(Math.ceilDiv(table.getReadWindow(), TYPICAL_CELL_COUNT));
     var names = new ArrayList<Bytes>();
-    forgetReads();
+    clearCachedReads();
     try {
       for (long index : indexes) {
         bucket.readEntry(selectBucket((int) index), nowMs);

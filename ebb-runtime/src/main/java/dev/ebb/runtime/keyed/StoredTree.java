@@ -158,7 +158,7 @@ final class StoredTree {
       return;
     }
     transactionNumber = NO_TRANSACTION;
-    forgetPath();
+    clearCachedPath();
     if (table.select().readInto(root.entry)) {
       decoder.reset(root.entry.getArray(), 0, root.entry.getSize());
       size = (int) decoder.readVarLong();
@@ -187,7 +187,7 @@ final class StoredTree {
     table.select().putRaw(scratch.asBytes());
   }
 
-  private void forgetPath() {
+  private void clearCachedPath() {
     for (TreeNode node : path) {
       node.id = NO_ID;
     }
@@ -283,7 +283,7 @@ final class StoredTree {
       TreeNode.appendReferenceCell(Bytes.EMPTY, lowerId, scratch);
       root.insertCell(0, scratch.asBytes());
       leafDepth++;
-      forgetPath();
+      clearCachedPath();
     }
   }
 
@@ -325,7 +325,7 @@ final class StoredTree {
       child.encodeCells(0, child.getCellCount(), root.entry);
       root.indexCells(0);
       selectEntry(child.id).remove();
-      forgetPath();
+      clearCachedPath();
     }
   }
 

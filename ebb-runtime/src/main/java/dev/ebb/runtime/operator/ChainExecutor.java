@@ -386,9 +386,10 @@ public final class ChainExecutor {
     lastReader = reader;
     long position = chain.takeInputPosition();
     if (reader == null) {
-      if (!HandoffHeader.isWatermark(header)) {
-        chain.deadLetters.addOrphanedRecord(
-            chain.topology.layout().links().get(linkIndex).name(), new Message(null, encoded));
+      Layout layout = chain.topology.layout();
+      Layout.Link link = layout.links().get(linkIndex);
+      if (!HandoffHeader.isWatermark(header) && !TableCopy.carriesKeptRows(layout, link)) {
+        chain.deadLetters.addOrphanedRecord(link.name(), new Message(null, encoded));
       }
       return;
     }

@@ -1,6 +1,5 @@
 package dev.ebb.runtime.operator;
 
-import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.DryRun;
 import dev.ebb.api.codec.Encoder;
@@ -91,11 +90,6 @@ final class OutputPort {
     positions[index] = position;
     records[index] = record;
     return callRecordCount;
-  }
-
-  /** Returns null if no stage reads this output. */
-  @Nullable Codec<Object> findCodec() {
-    return routers.isEmpty() ? null : routers.getFirst().getCodec();
   }
 
   int size() {

@@ -3,6 +3,7 @@ package dev.ebb.runtime.operator;
 import dev.ebb.api.Stage;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.cluster.metadata.Layout;
+import dev.ebb.runtime.graph.Edge;
 import dev.ebb.runtime.graph.StageHistories;
 import dev.ebb.runtime.graph.Topology;
 import dev.ebb.runtime.keyed.TaskState;
@@ -23,6 +24,16 @@ record TableCopy(Stage table, int chainIndex, int version, int rowsVersion) {
         StageHistories.findCopyVersion(layout, table.name(), chainIndex).orElse(0),
         StageHistories.findCopyVersion(layout, table.name(), topology.graph().getChainIndex(table))
             .orElse(Integer.MAX_VALUE));
+  }
+
+  /** Returns whether {@code link} comes from a table that still has all rows that it has sent. */
+  static boolean carriesKeptRows(Layout layout, Layout.Link link) {
+    return layout.stages().stream()
+        .anyMatch(
+            stage ->
+                !stage.isRemoved()
+                    && stage.copyVersions().containsKey(link.sourceChain())
+                    && link.name().equals(Edge.formatOutputName(stage.name())));
   }
 
   /**

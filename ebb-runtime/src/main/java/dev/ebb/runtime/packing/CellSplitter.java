@@ -74,7 +74,7 @@ final class CellSplitter {
         writeColumn(array, refineKind(array, leadingKinds.get(columnCount)), output);
         continue;
       }
-      ColumnKind kind = guessKind(array);
+      ColumnKind kind = inferKind(array);
       if (kind == null) {
         retainRecords(MAX_NUMERIC_BYTES);
         continue;
@@ -124,7 +124,7 @@ final class CellSplitter {
   /** A double may have many decimal places, and a long may be a hash. */
   private ColumnKind refineKind(byte[] array, ColumnKind declaredKind) {
     return switch (declaredKind) {
-      case DECIMAL -> guessKind(array) == ColumnKind.DECIMAL ? declaredKind : ColumnKind.WORD;
+      case DECIMAL -> inferKind(array) == ColumnKind.DECIMAL ? declaredKind : ColumnKind.WORD;
       case INT64 ->
           Words.countBits(Math.abs(Words.getWord(array, cursors[0]))) > MAX_VARINT_BITS
               ? ColumnKind.WORD
@@ -138,7 +138,7 @@ final class CellSplitter {
    * lengths are at least as alike as before it. Random bytes that are read as a varint make them
    * differ.
    */
-  private @Nullable ColumnKind guessKind(byte[] array) {
+  private @Nullable ColumnKind inferKind(byte[] array) {
     int sampleCount = Math.min(activeCount, SAMPLE_COUNT);
     int stride = activeCount / sampleCount;
     int endedCount = 0;

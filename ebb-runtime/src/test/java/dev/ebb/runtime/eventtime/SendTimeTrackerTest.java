@@ -12,6 +12,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The send time passes no record that a stall has held back, and becomes current afterwards. */
 class SendTimeTrackerTest {
@@ -50,6 +51,37 @@ class SendTimeTrackerTest {
       assertThat(getSendTimeMs()).isLessThanOrEqualTo(startMs + 1250L * seconds);
     }
     assertThat(getSendTimeMs()).isEqualTo(nowMs);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The end of a blocked producer's backlog cannot be seen, so its rate is assumed",
+      withExceptions = AssertionError.class)
+  void followsBacklogOfProducerThatCatchesUpSlowly() {
+    sendServerStampedBatches(5000);
+    long startMs = nowMs;
+    delayAnswer(PRODUCER_ID, 60_000);
+    sendBatch(PRODUCER_ID, nowMs, 0);
+
+    // The producer sends 10% faster than its source.
+    sendServerStampedBatches(100_000);
+    assertThat(getSendTimeMs()).isLessThanOrEqualTo(startMs + 110_000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A client that limits its requests sends the same as a live one at that rate",
+      withExceptions = AssertionError.class)
+  void followsBacklogOfProducerThatLimitsItsRequests() {
+    sendServerStampedBatches(5000);
+    long startMs = nowMs;
+
+    // Each answer takes 200 ms, and each request has the source's records of 100 ms.
+    for (int count = 0; count < 100; count++) {
+      nowMs += 2 * INTERVAL_MS;
+      sendBatch(PRODUCER_ID, nowMs, 0);
+    }
+    assertThat(getSendTimeMs()).isLessThanOrEqualTo(startMs + 100 * INTERVAL_MS);
   }
 
   @Test

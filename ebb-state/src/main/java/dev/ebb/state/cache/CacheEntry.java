@@ -1,6 +1,7 @@
 package dev.ebb.state.cache;
 
 import dev.ebb.api.codec.Encoder;
+import dev.ebb.state.TaskStore;
 import dev.ebb.state.format.EntryCursor;
 import dev.ebb.state.format.KeyHash;
 
@@ -19,7 +20,8 @@ public final class CacheEntry {
   /** The address of no entry. */
   public static final long NONE = 0;
 
-  public static final int MAX_KEY_BYTES = (1 << 17) - 1;
+  /** Also the mask of the 17 bits that hold the key length. */
+  public static final int MAX_KEY_BYTES = TaskStore.MAX_KEY_BYTES;
 
   /** The state of an entry that the index no longer refers to. */
   static final int DEAD = Integer.MIN_VALUE;

@@ -51,7 +51,7 @@ final class CachedKeyBatch extends KeyBatch {
 
   @Override
   public void findAddedKeys() {
-    forgetEntriesIfMoved();
+    clearEntriesIfMoved();
     int size = keys.size();
     if (size > entries.length) {
       entries = Arrays.copyOf(entries, 2 * size);
@@ -166,7 +166,7 @@ final class CachedKeyBatch extends KeyBatch {
         store.preload(keys.getKey(index)); // A longer key must fail its own call, and not this one.
       }
     }
-    forgetEntriesIfMoved();
+    clearEntriesIfMoved();
     links.loadTargets(entries, searchedCount, link);
   }
 
@@ -221,12 +221,12 @@ final class CachedKeyBatch extends KeyBatch {
   }
 
   private long findEntry(int index) {
-    forgetEntriesIfMoved();
+    clearEntriesIfMoved();
     entries[index] = cache.find(keys.getKey(index));
     return entries[index];
   }
 
-  private void forgetEntriesIfMoved() {
+  private void clearEntriesIfMoved() {
     if (freedPageCount != cache.getFreedPageCount()) {
       freedPageCount = cache.getFreedPageCount();
       Arrays.fill(entries, 0, searchedCount, CacheEntry.NONE);

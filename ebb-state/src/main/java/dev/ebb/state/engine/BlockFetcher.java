@@ -218,6 +218,10 @@ final class BlockFetcher {
     }
   }
 
+  int getAwaitedCount() {
+    return awaitedBlocks.size() + awaitedPages.size();
+  }
+
   void onCommit() {
     if (!unreadNeighbors.isEmpty()) {
       unreadNeighbors.clear();

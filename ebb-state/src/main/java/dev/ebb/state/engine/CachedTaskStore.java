@@ -181,6 +181,11 @@ final class CachedTaskStore implements TaskStore, Flusher.Listener {
   }
 
   @Override
+  public int getPendingReadCount() {
+    return fetcher.getAwaitedCount();
+  }
+
+  @Override
   public boolean isWritable() {
     return !isLoadingWorkingSet && memory.isWritable(this) && (feed == null || !feed.isOverLimit());
   }

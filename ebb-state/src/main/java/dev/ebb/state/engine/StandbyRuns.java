@@ -70,7 +70,7 @@ final class StandbyRuns {
   private CompletableFuture<Run> startLoad(RunFile file) {
     var load = new CompletableFuture<Run>();
     if (runSet.peer != null) {
-      runSet.peer.forgetMissingFiles();
+      runSet.peer.clearMissingFiles();
     }
     new RunLoader(services, runSet.peer, load)
         .load(List.of(file), runs -> load.complete(runs.getFirst()));

@@ -128,6 +128,11 @@ public abstract class SynchronousTaskStore implements TaskStore {
   }
 
   @Override
+  public int getPendingReadCount() {
+    return 0;
+  }
+
+  @Override
   public boolean isWritable() {
     return true;
   }

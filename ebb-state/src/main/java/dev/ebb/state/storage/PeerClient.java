@@ -98,7 +98,7 @@ public final class PeerClient implements Receiver<PeerMessage> {
   }
 
   /** Call it when the peer may have received further files. */
-  public void forgetMissingFiles() {
+  public void clearMissingFiles() {
     missingFiles.clear();
   }
 

@@ -86,7 +86,7 @@ public final class RemoteReader {
   /** Returns the client for {@code address}, which may have received further files. */
   public PeerClient getPeer(Address address) {
     PeerClient peer = peers.computeIfAbsent(address, _ -> new PeerClient(loop, network, address));
-    peer.forgetMissingFiles();
+    peer.clearMissingFiles();
     return peer;
   }
 

@@ -127,12 +127,12 @@ public final class ChangelogRecorder implements ChainOutput {
     if (sliceBytes > 0) {
       trialCreditBytes = sliceBytes;
     }
-    BlockChangelog effects =
+    BlockChangelog changelog =
         series == null ? null : takeChangelog(series, sliceBytes, combineBuffers);
-    if (effects == null) {
+    if (changelog == null) {
       endSeries();
     }
-    return effects;
+    return changelog;
   }
 
   private @Nullable BlockChangelog takeChangelog(

@@ -17,27 +17,27 @@ public final class ChangelogReplayer {
   private ChangelogReplayer() {}
 
   /**
-   * Applies {@code effects} to a task whose {@code store} no executor has read yet, and returns
+   * Applies {@code changelog} to a task whose {@code store} no executor has read yet, and returns
    * what becomes of its {@code combineBuffers}.
    */
   public static List<CombineBuffer> applyChangelog(
-      BlockChangelog effects,
+      BlockChangelog changelog,
       TaskStore store,
       ChainOutput output,
       List<CombineBuffer> combineBuffers) {
-    splitRecords(effects.writes()).forEach(entry -> applyWrite(entry, store));
-    for (Bytes handoff : splitRecords(effects.handoffs())) {
+    splitRecords(changelog.writes()).forEach(entry -> applyWrite(entry, store));
+    for (Bytes handoff : splitRecords(changelog.handoffs())) {
       var decoder = new Decoder(handoff);
       output.appendHandoff(
           (int) decoder.readVarLong(), (int) decoder.readVarLong(), copyRemaining(decoder));
     }
-    for (Bytes message : splitRecords(effects.messages())) {
+    for (Bytes message : splitRecords(changelog.messages())) {
       var decoder = new Decoder(message);
       output.appendMessage(
           Codecs.STRING.decode(decoder), decoder.readSignedVarLong(), copyRemaining(decoder));
     }
     var newBuffers = new ArrayList<CombineBuffer>();
-    for (BlockChangelog.CombineContent content : effects.combineBuffers()) {
+    for (BlockChangelog.CombineContent content : changelog.combineBuffers()) {
       CombineBuffer old = combineBuffers.get(newBuffers.size());
       newBuffers.add(
           new CombineBuffer(

@@ -11,6 +11,7 @@ import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.Network;
 import dev.ebb.cluster.io.Protocol;
 import dev.ebb.cluster.metadata.Member;
+import dev.ebb.worker.task.FlushRequest;
 import dev.ebb.worker.task.TableFlusher;
 import dev.ebb.worker.task.Task;
 import java.time.Duration;
@@ -26,7 +27,7 @@ public final class FlushTransport implements AutoCloseable {
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(5);
 
   /** A request, or its answer. */
-  private record FlushMessage(TableFlusher.Request request, boolean isAnswer) {}
+  private record FlushMessage(FlushRequest request, boolean isAnswer) {}
 
   private static final Protocol<FlushMessage> PROTOCOL =
       new Protocol<>("table-flush", 1, FlushMessage.class);
@@ -54,7 +55,7 @@ public final class FlushTransport implements AutoCloseable {
   }
 
   /** The route is no older than any that a slice took, so its owner has all acknowledged slices. */
-  public void sendRequest(TableFlusher.Request request) {
+  public void sendRequest(FlushRequest request) {
     Route route = control.getRoute(request.target());
     Member owner = route == null ? null : control.findLiveMember(route.owner());
     if (owner != null) {
@@ -102,7 +103,7 @@ public final class FlushTransport implements AutoCloseable {
   }
 
   private void handleMessage(Connection<FlushMessage> connection, FlushMessage message) {
-    TableFlusher.Request request = message.request;
+    FlushRequest request = message.request;
     Task task = tasks.apply(message.isAnswer ? request.source() : request.target());
     if (task == null || !task.isRunning()) {
       return;

@@ -17,7 +17,13 @@ public final class BacklogLimit {
 
   private static final long MAX_WINDOW_RECORDS = 1 << 20;
 
+  /**
+   * A third of a second, a batch's wait for capacity and a commit fit a request timeout of 1.5 s.
+   */
+  private static final int INGRESS_QUEUES_PER_INTERVAL = 3;
+
   private long maxRecordCount = Long.MAX_VALUE;
+  private long maxIngressRecordCount = Long.MAX_VALUE;
   private long holdEndMs = Long.MIN_VALUE;
   private boolean isActive;
   private long windowRecordCount = MAX_WINDOW_RECORDS;
@@ -25,6 +31,7 @@ public final class BacklogLimit {
   /** Allows twice as many records as the task has processed in the latest report interval. */
   public void recordThroughput(long recordCount, long executionNanos) {
     if (recordCount > 0) {
+      maxIngressRecordCount = Math.ceilDiv(recordCount, INGRESS_QUEUES_PER_INTERVAL);
       maxRecordCount =
           Math.max(
               2 * recordCount, recordCount * MIN_EXECUTION_NANOS / Math.max(executionNanos, 1));
@@ -64,6 +71,14 @@ public final class BacklogLimit {
   /** Returns whether the input has recovered fully from the last congestion. */
   public boolean isWindowOpen() {
     return windowRecordCount == MAX_WINDOW_RECORDS;
+  }
+
+  /**
+   * Returns whether a further batch would wait so long for a saturated CPU that its producer could
+   * time out, and resend all its requests.
+   */
+  public boolean isIngressLimitReachedBy(long queuedRecordCount) {
+    return queuedRecordCount >= maxIngressRecordCount;
   }
 
   public boolean isReachedBy(long queuedRecordCount) {

@@ -68,7 +68,7 @@ public final class Inbox {
     }
     Block block = open(nowMs);
     if (!block.hasAdmittedInputs()) {
-      minBatchRecords = batchSizer.chooseBatchSize();
+      minBatchRecords = batchSizer.chooseBatchSize(nowMs);
       if (minBatchRecords > ChainExecutor.BATCH_SIZE) {
         append(block, new Input.BatchLimit(2 * minBatchRecords));
       }

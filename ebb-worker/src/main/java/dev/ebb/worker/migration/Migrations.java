@@ -20,13 +20,12 @@ import org.slf4j.LoggerFactory;
 public final class Migrations implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Migrations.class);
 
-  /** If work waits for this part of a second, rounds leave no idle time for a handover. */
-  private static final double SATURATION_FRACTION = 0.5;
-
   private final WorkerServices worker;
   private final TaskTable table;
   private final StandbyFeeds feeds;
   private final Map<TaskId, Attempt> attempts = new LinkedHashMap<>();
+
+  /** Rounds then leave no idle time for a handover. */
   private boolean isSaturated;
 
   public Migrations(WorkerServices worker, TaskTable table, StandbyFeeds feeds) {
@@ -71,8 +70,7 @@ public final class Migrations implements AutoCloseable {
   }
 
   public void observeLoad(WorkerReport report) {
-    isSaturated =
-        report.saturatedNanos() > SATURATION_FRACTION * report.intervalNanos() * report.coreCount();
+    isSaturated = report.showsSaturation();
   }
 
   /** Forgets the failed attempt of a task that has left. */

@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A worker's part in a consistent cut: one checkpoint of each task, such that every slice is either
- * admitted in its target's or unacknowledged in its source's. docs/backup.md has the protocol.
+ * admitted in its target's or unacknowledged in its source's. docs/internals/versions.md has the
+ * protocol.
  *
  * <p>Nothing here is durable. Each effect ends after a timeout, and a task that fails or moves
  * drops out of the answers, after which the caller starts another cut.

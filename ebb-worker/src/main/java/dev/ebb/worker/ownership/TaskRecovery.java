@@ -1,17 +1,17 @@
 package dev.ebb.worker.ownership;
 
+import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.TaskId;
-import dev.ebb.cluster.control.ControlPlane;
 import dev.ebb.cluster.control.Route;
 import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.metadata.LogRange;
-import dev.ebb.cluster.metadata.Member;
 import dev.ebb.cluster.metadata.Ownership;
 import dev.ebb.cluster.metadata.RecoveryOverride;
 import dev.ebb.cluster.metadata.TaskFaults;
 import dev.ebb.log.recovery.LogReader;
 import dev.ebb.log.recovery.PrefetchBudget;
 import dev.ebb.log.recovery.PrefetchingReader;
+import dev.ebb.log.recovery.RecoveryConnections;
 import dev.ebb.state.TaskStore;
 import dev.ebb.worker.format.LogParts;
 import dev.ebb.worker.format.LogRecord;
@@ -23,7 +23,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -59,6 +58,7 @@ final class TaskRecovery implements AutoCloseable {
 
   private final Route route;
   private final WorkerServices worker;
+  private final RecoveryConnections logConnections;
   private final PrefetchBudget prefetchBudget;
   private final Promotion.Source standbys;
   private final Listener listener;
@@ -85,12 +85,14 @@ final class TaskRecovery implements AutoCloseable {
   TaskRecovery(
       Route route,
       WorkerServices worker,
+      RecoveryConnections logConnections,
       PrefetchBudget prefetchBudget,
       Promotion.Source standbys,
       Listener listener) {
     this.standbys = standbys;
     this.route = route;
     this.worker = worker;
+    this.logConnections = logConnections;
     this.prefetchBudget = prefetchBudget;
     this.listener = listener;
     startNanos = worker.loop().getNanoTime();
@@ -248,7 +250,9 @@ final class TaskRecovery implements AutoCloseable {
     task.getStore().activate();
     task.getReplay().setSpeculative(false);
     if (findTransientState() == null) {
-      task.watchPreviousOwners(createRejoinCheck(worker.control(), ownership.ranges()));
+      List<NodeId> writers =
+          ownership.ranges().stream().map(range -> range.writer().node()).toList();
+      task.watchPreviousOwners(new FailedOwners(worker, writers));
     }
     listener.onLoaded(new OwnedTask(task, route.epoch(), ownership.checkpoint()));
     if (isLogRead) {
@@ -261,6 +265,8 @@ final class TaskRecovery implements AutoCloseable {
     TransientState transientState = findTransientState();
     if (transientState != null) {
       task.restoreTransientState(transientState);
+      task.watchPreviousOwners(
+          new FailedOwners(worker, transientState.failoverWait().failedNodes()));
       task.getReplay().serveBeforeBacklog(Objects.requireNonNull(promotion).onServing());
     }
     task.getReplay().markEndOfLog();
@@ -269,13 +275,6 @@ final class TaskRecovery implements AutoCloseable {
   /** Returns null unless the previous owner has handed the task over. */
   private @Nullable TransientState findTransientState() {
     return promotion == null ? null : promotion.transientState();
-  }
-
-  private static BooleanSupplier createRejoinCheck(ControlPlane control, List<LogRange> ranges) {
-    return () ->
-        ranges.stream()
-            .map(range -> control.getMember(range.writer().node()))
-            .allMatch(member -> member != null && member.status() != Member.Status.FENCED);
   }
 
   private void applyOverride() {
@@ -390,7 +389,7 @@ final class TaskRecovery implements AutoCloseable {
 
   private LogReader createReader(LogRange range) {
     return new LogReader(
-        worker.loop(), worker.network(), worker.control(), range, LogParts.getTag(route.task()));
+        worker.loop(), logConnections, worker.control(), range, LogParts.getTag(route.task()));
   }
 
   private void readBlocks(Task task) {

@@ -8,6 +8,7 @@ import dev.ebb.cluster.control.TaskReport;
 import dev.ebb.cluster.metadata.Command;
 import dev.ebb.cluster.metadata.Command.AdvanceOpenRanges.TaskEpoch;
 import dev.ebb.log.recovery.PrefetchBudget;
+import dev.ebb.log.recovery.RecoveryConnections;
 import dev.ebb.worker.task.Task;
 import dev.ebb.worker.task.TaskTicks;
 import java.time.Duration;
@@ -40,6 +41,7 @@ public final class TaskTable implements AutoCloseable {
   private static final int MAX_REPORT_PERIOD = 8;
 
   private final WorkerServices worker;
+  private final RecoveryConnections logConnections;
   private final PrefetchBudget prefetchBudget = new PrefetchBudget(MAX_PREFETCHED_BYTES);
   private final Map<TaskId, OwnedTask> tasks = new LinkedHashMap<>();
   private final Map<TaskId, TaskRecovery> recoveries = new LinkedHashMap<>();
@@ -55,6 +57,7 @@ public final class TaskTable implements AutoCloseable {
 
   public TaskTable(WorkerServices worker, Duration checkpointInterval) {
     this.worker = worker;
+    logConnections = RecoveryConnections.createBounded(worker.loop(), worker.network());
     ticks = new TaskTicks(worker.taskServices());
     checkpoints = new CheckpointScheduler(worker, checkpointInterval, tasks::containsKey);
     rangeAdvanceNanos = worker.loop().getNanoTime();
@@ -316,6 +319,7 @@ public final class TaskTable implements AutoCloseable {
     return new TaskRecovery(
         route,
         worker,
+        logConnections,
         prefetchBudget,
         standbys,
         new TaskRecovery.Listener() {

@@ -71,6 +71,11 @@ public final class WorkerTopicService extends RoutingTopicService implements Aut
   }
 
   @Override
+  public boolean isSaturated() {
+    return metrics.isSaturated();
+  }
+
+  @Override
   public boolean isIsolated() {
     return isolation.isIsolated();
   }

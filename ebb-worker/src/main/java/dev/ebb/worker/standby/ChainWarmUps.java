@@ -5,6 +5,7 @@ import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.runtime.operator.UserCode;
 import dev.ebb.state.TaskStore;
 import dev.ebb.worker.ownership.TaskTable;
+import dev.ebb.worker.task.BlockSample;
 import dev.ebb.worker.task.Task;
 import dev.ebb.worker.task.TaskServices;
 import dev.ebb.worker.task.TrialRun;
@@ -49,8 +50,8 @@ final class ChainWarmUps {
   }
 
   /** Returns the sample with which the owner of {@code task} answers a request, or null. */
-  static WarmUp.@Nullable Sample findSample(Task task) {
-    WarmUp.Sample sample = task.getSample();
+  static @Nullable BlockSample findSample(Task task) {
+    BlockSample sample = task.getSample();
     return sample != null && sample.block().countRecords() >= MIN_SAMPLE_RECORDS ? sample : null;
   }
 
@@ -71,7 +72,7 @@ final class ChainWarmUps {
   }
 
   /** Runs {@code sample} on a standby's {@code store}, for as long as that {@code isUsable}. */
-  void runSample(TaskId task, TaskStore store, WarmUp.Sample sample, BooleanSupplier isUsable) {
+  void runSample(TaskId task, TaskStore store, BlockSample sample, BooleanSupplier isUsable) {
     if (isRunning || isWarm(task.chain()) || sample.version() != getVersion()) {
       return;
     }

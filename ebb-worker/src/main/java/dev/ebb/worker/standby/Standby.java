@@ -101,10 +101,6 @@ final class Standby implements StandbyState.Listener {
     return connection;
   }
 
-  boolean isClaimingTask() {
-    return handover != null;
-  }
-
   /** {@code demoted} is null unless the stream is resumed. */
   void start(@Nullable CompletableFuture<StandbyStore> demoted) {
     Optional.ofNullable(demoted).ifPresentOrElse(state::resumeStore, state::openStore);

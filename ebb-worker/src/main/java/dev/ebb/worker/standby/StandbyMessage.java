@@ -7,8 +7,8 @@ import dev.ebb.cluster.control.Route;
 import dev.ebb.cluster.io.Protocol;
 import dev.ebb.worker.ownership.Checkpoint;
 import dev.ebb.worker.ownership.Cut;
+import dev.ebb.worker.task.BlockSample;
 import dev.ebb.worker.task.TransientState;
-import dev.ebb.worker.task.WarmUp;
 
 /**
  * The messages from an owner to the worker with some of its standbys, and the answers. One
@@ -72,7 +72,7 @@ sealed interface StandbyMessage {
   /** Asks the owner for a recent block, which it may not have. */
   record SampleRequest(long stream) implements StandbyMessage {}
 
-  record SampleResponse(long stream, WarmUp.Sample sample) implements StandbyMessage {}
+  record SampleResponse(long stream, BlockSample sample) implements StandbyMessage {}
 
   /** Says that the holder has consumed the stream up to {@code position}. */
   record Ack(long stream, long position) implements StandbyMessage {}

@@ -61,8 +61,7 @@ public final class Standbys implements AutoCloseable {
   }
 
   public void observeLoad(WorkerReport report) {
-    boolean isSaturated = 2 * report.saturatedNanos() > report.intervalNanos() * report.coreCount();
-    saturatedReportCount = isSaturated ? saturatedReportCount + 1 : 0;
+    saturatedReportCount = report.showsSaturation() ? saturatedReportCount + 1 : 0;
   }
 
   public void tick() {

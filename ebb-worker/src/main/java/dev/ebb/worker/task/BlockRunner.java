@@ -24,16 +24,6 @@ import org.jspecify.annotations.Nullable;
  * its commit.
  */
 final class BlockRunner {
-  /** How a step has ended. */
-  enum Outcome {
-    IN_PROGRESS,
-    BLOCK_PROCESSED,
-    /** A call was undone, and can be repeated once the store's reads are complete. */
-    READS_PENDING,
-    /** A call off the loop was undone, and must be repeated on the loop, which can evict. */
-    CACHE_FULL
-  }
-
   private final Task task;
   private final TaskServices services;
   private final TaskState state;
@@ -142,7 +132,7 @@ final class BlockRunner {
   }
 
   /** Finishes the block, or waits for state, if {@code outcome} requires it. */
-  void handleOutcome(Outcome outcome) {
+  void handleOutcome(StepOutcome outcome) {
     switch (outcome) {
       case IN_PROGRESS -> {}
       case BLOCK_PROCESSED -> {
@@ -153,7 +143,6 @@ final class BlockRunner {
         task.verifyBlock(block); // Leads to finishBlock before the next step.
       }
       case READS_PENDING -> {
-        inbox.getBatchSizer().recordWaitForReads();
         lookahead.addBlocks(
             inbox.listLeadingBlocks().stream().takeWhile(this::canRunAhead).toList());
         waitForReadsAfterLookahead();
@@ -171,11 +160,11 @@ final class BlockRunner {
    * Takes the steps that touch nothing outside the task, so any thread may call it while the loop
    * waits. The loop must then pass the result to {@link #handleOutcome}.
    */
-  Outcome runStepsOffLoop(BooleanSupplier shouldYield) {
-    Outcome outcome;
+  StepOutcome runStepsOffLoop(BooleanSupplier shouldYield) {
+    StepOutcome outcome;
     do {
       outcome = processBatch(shouldYield);
-    } while (outcome == Outcome.IN_PROGRESS && hasWork() && !shouldYield.getAsBoolean());
+    } while (outcome == StepOutcome.IN_PROGRESS && hasWork() && !shouldYield.getAsBoolean());
     return outcome;
   }
 
@@ -200,25 +189,25 @@ final class BlockRunner {
   }
 
   /** Finishes the batch in progress, or offers the next. It may stop early, to yield. */
-  private Outcome processBatch(BooleanSupplier shouldYield) {
+  private StepOutcome processBatch(BooleanSupplier shouldYield) {
     try {
       if (reader == null && executor.isRewritingState()) {
         task.getChangelogRecorder().endSeries(); // No block's changelog has these writes.
         executor.rewriteState(shouldYield);
-        return Outcome.IN_PROGRESS;
+        return StepOutcome.IN_PROGRESS;
       }
       return task.getChangelogRecorder().recordStep(() -> advanceBlock(shouldYield));
     } catch (StateUnavailableException e) {
-      return e.isCacheFull() ? Outcome.CACHE_FULL : Outcome.READS_PENDING;
+      return e.isCacheFull() ? StepOutcome.CACHE_FULL : StepOutcome.READS_PENDING;
     }
   }
 
-  private Outcome advanceBlock(BooleanSupplier shouldYield) {
+  private StepOutcome advanceBlock(BooleanSupplier shouldYield) {
     BlockReader current = reader != null ? reader : beginBlock();
     if (!isDrained) {
       task.getTracer().onStagesStarted();
       isDrained = executor.drain(shouldYield);
-      return Outcome.IN_PROGRESS;
+      return StepOutcome.IN_PROGRESS;
     }
     int batchSize = current.offerBatch(executor);
     recordCount += batchSize;
@@ -228,7 +217,7 @@ final class BlockRunner {
       executor.finishBlock();
       releaseReplayBudget();
     }
-    return isFinished ? Outcome.BLOCK_PROCESSED : Outcome.IN_PROGRESS;
+    return isFinished ? StepOutcome.BLOCK_PROCESSED : StepOutcome.IN_PROGRESS;
   }
 
   private BlockReader beginBlock() {
@@ -262,10 +251,24 @@ final class BlockRunner {
       boolean isSuperseded =
           executor.getTopology().getVersion() < services.versions().getLayout().version();
       waitForStore(
-          action ->
-              externalValues.whenMissIsLoaded(
-                  isSuperseded, () -> lookahead.whenReadsComplete(action)));
+          action -> {
+            Runnable measuredAction = measureWaitForReads(action);
+            externalValues.whenMissIsLoaded(
+                isSuperseded, () -> lookahead.whenReadsComplete(measuredAction));
+          });
     }
+  }
+
+  /** Returns an action that reports the wait from now on, and then runs {@code action}. */
+  private Runnable measureWaitForReads(Runnable action) {
+    int readCount = store.getPendingReadCount();
+    long startNanos = services.loop().getNanoTime();
+    return () -> {
+      inbox
+          .getBatchSizer()
+          .recordWaitForReads(readCount, services.loop().getNanoTime() - startNanos);
+      action.run();
+    };
   }
 
   private void waitForStore(Consumer<Runnable> registration) {

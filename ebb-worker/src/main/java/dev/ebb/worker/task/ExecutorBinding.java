@@ -88,9 +88,9 @@ final class ExecutorBinding {
   }
 
   /** Repeats a block without an executor. */
-  void applyChangelog(BlockChangelog effects) {
+  void applyChangelog(BlockChangelog changelog) {
     combineBuffers =
-        ChangelogReplayer.applyChangelog(effects, state.getStore(), output, takeSnapshot());
+        ChangelogReplayer.applyChangelog(changelog, state.getStore(), output, takeSnapshot());
     executor = null;
   }
 

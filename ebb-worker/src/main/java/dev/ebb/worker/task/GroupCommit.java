@@ -54,7 +54,7 @@ public final class GroupCommit implements AutoCloseable {
   private final RoundQueue sliceRounds;
   private final RoundTrigger lateBlockTrigger;
   private final DeferredRounds deferredRounds;
-  private final Set<Task> tasksToLog = new LinkedHashSet<>();
+  private final Set<LoggedTask> tasksToLog = new LinkedHashSet<>();
   private final ArrayDeque<Entry> outstandingEntries = new ArrayDeque<>();
   private long unloggedBytes;
 
@@ -68,8 +68,9 @@ public final class GroupCommit implements AutoCloseable {
       Supplier<Duration> flushInterval,
       Runnable onEntriesDurable) {
     this.loop = loop;
-    batchRounds = new RoundQueue(loop, flushInterval, Task::sealBlock, this::commit);
-    sliceRounds = new RoundQueue(loop, flushInterval, Task::sealBlockWithPriority, this::commit);
+    batchRounds = new RoundQueue(loop, flushInterval, LoggedTask::sealBlock, this::commit);
+    sliceRounds =
+        new RoundQueue(loop, flushInterval, LoggedTask::sealBlockWithPriority, this::commit);
     lateBlockTrigger = new RoundTrigger(loop, flushInterval, () -> commit(new Round()));
     deferredRounds = new DeferredRounds(loop, () -> commitNow(_ -> {}));
     logParts = new LogParts(compressor);
@@ -146,9 +147,9 @@ public final class GroupCommit implements AutoCloseable {
   /**
    * Like {@link #probeLog}, with all inputs of {@code tasks} in the entry. No round starts early.
    */
-  public void commitTasks(List<Task> tasks, Runnable callback) {
+  public void commitTasks(List<? extends LoggedTask> tasks, Runnable callback) {
     var callbacks = new ArrayList<Runnable>();
-    for (Task task : tasks) {
+    for (LoggedTask task : tasks) {
       task.sealBlock();
       addRecord(
           task,
@@ -188,26 +189,26 @@ public final class GroupCommit implements AutoCloseable {
   }
 
   /** Includes {@code task} in the next round, even if it closes first: callbacks rely on that. */
-  void onBatchAdmitted(Task task, int sizeBytes) {
+  void onBatchAdmitted(LoggedTask task, int sizeBytes) {
     batchRounds.getNextRound().addTask(task, sizeBytes);
     unloggedBytes += sizeBytes;
   }
 
   /** Like {@link #onBatchAdmitted}. */
-  void onSlicesAdmitted(Task task, int sizeBytes) {
+  void onSlicesAdmitted(LoggedTask task, int sizeBytes) {
     sliceRounds.getNextRound().addTask(task, sizeBytes);
     unloggedBytes += sizeBytes;
   }
 
   /** Includes an empty block in the next round that the inputs of its task would cause anyway. */
-  void onEmptyBlockOpened(Task task, boolean isSource) {
+  void onEmptyBlockOpened(LoggedTask task, boolean isSource) {
     (isSource ? batchRounds : sliceRounds).getNextRound().addTask(task, 0);
   }
 
   /**
    * Reports that {@code task} has checksums to log. If it has missed its round, it gets another.
    */
-  void onProcessed(Task task) {
+  void onProcessed(LoggedTask task) {
     tasksToLog.add(task);
     if (!batchRounds.hasRoundWith(task) && !sliceRounds.hasRoundWith(task)) {
       lateBlockTrigger.onInput(this);
@@ -223,7 +224,7 @@ public final class GroupCommit implements AutoCloseable {
     boolean canDeferSlices = !round.mustLogAll() && deferredRounds.canDeferSlices();
     var tasks = new ArrayList<>(tasksToLog);
     tasks.removeIf(task -> !isLoggedWith(task, round));
-    for (Task task : tasks) {
+    for (LoggedTask task : tasks) {
       LogRecord record = task.takeLogRecord(deferrableBytes, canDeferSlices);
       deferrableBytes -= task.getDeferredBatchBytes();
       addRecord(task, record, callbacks);
@@ -238,7 +239,7 @@ public final class GroupCommit implements AutoCloseable {
   }
 
   /** Adds {@code record} to the next entry, and what must follow that to {@code callbacks}. */
-  private void addRecord(Task task, LogRecord record, List<Runnable> callbacks) {
+  private void addRecord(LoggedTask task, LogRecord record, List<Runnable> callbacks) {
     if (!record.isEmpty()) {
       logParts.addRecord(task.getId(), record);
     }
@@ -260,7 +261,7 @@ public final class GroupCommit implements AutoCloseable {
   }
 
   /** Part of another round would be released early, and make its targets commit twice. */
-  private boolean isLoggedWith(Task task, Round round) {
+  private boolean isLoggedWith(LoggedTask task, Round round) {
     return round.mustLogAll()
         || round.getTasks().contains(task)
         || !(batchRounds.hasStartedRoundWith(task) || sliceRounds.hasStartedRoundWith(task));

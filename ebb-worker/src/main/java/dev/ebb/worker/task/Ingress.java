@@ -12,6 +12,7 @@ import dev.ebb.worker.topic.ProduceResult;
 import dev.ebb.worker.topic.ProducerBatch;
 import dev.ebb.worker.topic.SourcePayload;
 import dev.ebb.worker.topic.TimestampRange;
+import dev.ebb.worker.trace.TaskTracer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -51,12 +52,15 @@ final class Ingress {
   private record InTransit(
       Request request, ProduceResult result, List<Outbox.Mark> marks, List<Outbox.Mark> rowMarks) {}
 
-  private final Task task;
   private final TaskServices services;
+  private final TaskLifecycle lifecycle;
+  private final Admission admission;
+  private final TableFlusher flusher;
   private final ProducerTable producers;
   private final Inbox inbox;
   private final Outbox outbox;
   private final StallTracker stalls;
+  private final TaskTracer tracer;
   private final ArrayDeque<Request> waiting = new ArrayDeque<>();
   private final ArrayDeque<Unprocessed> unprocessed = new ArrayDeque<>();
   private final ArrayDeque<InTransit> inTransit = new ArrayDeque<>();
@@ -66,26 +70,37 @@ final class Ingress {
   /** When a batch last waited for capacity. */
   private long lastBlockedNanos;
 
+  /** When the latest durable probe of the log was appended. */
+  private long ownershipConfirmedNanos;
+
+  private boolean isProbingLog;
   private long admittedRecords;
   private long latestTimestampMs;
   private int earlyRoundCount;
   private boolean hasThrottled;
 
   Ingress(
-      Task task,
       TaskServices services,
+      TaskLifecycle lifecycle,
+      Admission admission,
+      TableFlusher flusher,
       InputPositions positions,
       Inbox inbox,
       Outbox outbox,
-      StallTracker stalls) {
-    this.task = task;
+      StallTracker stalls,
+      TaskTracer tracer) {
     this.services = services;
+    this.lifecycle = lifecycle;
+    this.admission = admission;
+    this.flusher = flusher;
     producers = positions.getProducers();
     this.inbox = inbox;
     this.outbox = outbox;
     this.stalls = stalls;
+    this.tracer = tracer;
     creationNanos = services.loop().getNanoTime();
     lastBlockedNanos = creationNanos - 1;
+    ownershipConfirmedNanos = creationNanos - 1;
   }
 
   void offer(ProducerBatch batch, Consumer<ProduceResult> callback) {
@@ -103,24 +118,26 @@ final class Ingress {
   /** Moves each batch on as far as the task's progress allows. */
   void advance() {
     while (!waiting.isEmpty()) {
-      if (canAdmitBatch()) {
-        admit(waiting.removeFirst());
-      } else if (task.isSpilling() || getAgeNanos(waiting.getFirst()) > MAX_WAIT_NANOS) {
-        recordRefusal(waiting.getFirst());
-        answer(waiting.removeFirst(), new ProduceResult.Refused());
-      } else {
-        lastBlockedNanos = services.loop().getNanoTime();
+      boolean canAdmit = canAdmitBatch();
+      if (canAdmit && tryAdmitFirst()) {
+        continue;
+      }
+      if (!admission.isSpilling() && getAgeNanos(waiting.getFirst()) <= MAX_WAIT_NANOS) {
+        if (!canAdmit) {
+          lastBlockedNanos = services.loop().getNanoTime();
+        }
         break;
       }
+      recordRefusal(waiting.getFirst());
+      answer(waiting.removeFirst(), new ProduceResult.Refused());
     }
-    TableFlusher flusher = task.getTableFlusher();
     flusher.answerRequests();
     boolean canMarkRows = flusher.canMarkRows();
     List<Outbox.Mark> marks = null;
     List<Outbox.Mark> rowMarks = List.of();
     while (!unprocessed.isEmpty()
         && unprocessed.getFirst().endBlockNumber <= inbox.getReleasedEndNumber()
-        && !task.hasQueuedOutputs()
+        && !admission.hasQueuedOutputs()
         && canMarkRows) {
       Unprocessed batch = unprocessed.removeFirst();
       if (marks == null) {
@@ -144,10 +161,11 @@ final class Ingress {
 
   /** A spilled batch could not be acknowledged, since its records' keys are not known yet. */
   boolean canAdmitBatch() {
-    return task.hasCapacity()
-        && !task.isSpilling()
+    return admission.hasCapacity()
+        && !admission.isIngressQueueFull()
+        && !admission.isSpilling()
         && !outbox.blocksIngress()
-        && !task.getTableFlusher().isAwaitingTable();
+        && !flusher.isAwaitingTable();
   }
 
   /** Sends all producers to the next owner, which recognizes the batches that were admitted. */
@@ -198,17 +216,53 @@ final class Ingress {
     return timestampMs;
   }
 
-  private void admit(Request request) {
+  /** Admits or answers the first waiting batch, unless its answer awaits a probe of the log. */
+  private boolean tryAdmitFirst() {
+    Request request = waiting.getFirst();
     ProducerBatch batch = request.input.batch();
     ProducerTable.Verdict verdict;
     try {
       verdict = producers.classify(batch, services.batchDecoder());
     } catch (StateUnavailableException _) {
       // The read has started, and the client's retry finds its result.
-      recordRefusal(request);
+      recordRefusal(waiting.removeFirst());
       request.callback.accept(new ProduceResult.Refused());
+      return true;
+    }
+    // A gap can fail the batch for good, but a replaced owner sees one in every later batch.
+    if (verdict == ProducerTable.Verdict.AFTER_GAP
+        && request.arrivalNanos - ownershipConfirmedNanos > 0) {
+      if (!isProbingLog) {
+        isProbingLog = true;
+        services.loop().execute(this::confirmOwnership);
+      }
+      return false;
+    }
+    admit(waiting.removeFirst(), verdict);
+    return true;
+  }
+
+  /** The task gets no new owner before it is frozen or this worker's log is sealed. */
+  private void confirmOwnership() {
+    if (!lifecycle.isRunning()) {
+      isProbingLog = false;
       return;
     }
+    long startNanos = services.loop().getNanoTime();
+    services
+        .groupCommit()
+        .probeLog(
+            () -> {
+              isProbingLog = false;
+              ownershipConfirmedNanos = startNanos;
+              if (lifecycle.isRunning()) {
+                advance();
+              }
+            });
+  }
+
+  private void admit(Request request, ProducerTable.Verdict verdict) {
+    ProducerBatch batch = request.input.batch();
     ProduceResult result = producers.createResult(batch, verdict);
     if (verdict == ProducerTable.Verdict.AFTER_GAP) {
       recordRefusal(request);
@@ -221,7 +275,7 @@ final class Ingress {
     }
     duplicates.onAnswerQueued(result);
     if (verdict == ProducerTable.Verdict.NEXT) {
-      task.admit(request.input);
+      admission.admitBatch(request.input);
       measureBatch(request.input);
     }
     // The other answers rest on earlier inputs, which may not be durable yet, so they wait too.
@@ -260,12 +314,12 @@ final class Ingress {
       admittedRecords += batch.recordCount();
       TimestampRange timestamps = services.batchDecoder().peekTimestamps(records);
       latestTimestampMs = Math.max(latestTimestampMs, timestamps.latestMs());
-      task.getTracer().onBatchAdmitted(inbox.getNextBlockNumber() - 1, input, timestamps);
+      tracer.onBatchAdmitted(inbox.getNextBlockNumber() - 1, input, timestamps);
     }
   }
 
   private void startRoundIfRunning() {
-    if (task.isRunning()) {
+    if (lifecycle.isRunning()) {
       services.groupCommit().startBatchRound();
     }
   }

@@ -91,7 +91,7 @@ public final class KeyComparison {
   }
 
   private void addJob(Task task) {
-    WarmUp.Sample sample = task.getSample();
+    BlockSample sample = task.getSample();
     PipelineVersions versions = services.versions();
     Topology current = versions.findTopology(versions.getLayout().version(), task.getCoreIndex());
     if (sample == null || current == null || !isReadable(task)) {

@@ -19,13 +19,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ParallelExecutor {
   /** What a task has thrown. */
-  record Crash(TaskExecution task, Throwable error) {}
+  record Crash(ScheduledTask task, Throwable error) {}
 
   private final EventLoop loop;
   private final int coreCount;
   private final StateEngine stateEngine;
   private final WorkerMetrics metrics;
-  private final CoreBalancer<TaskExecution> balancer;
+  private final CoreBalancer<ScheduledTask> balancer;
   private final RunningTasks runningTasks;
   private int nextCoreIndex;
 
@@ -37,7 +37,7 @@ public final class ParallelExecutor {
     this.metrics = metrics;
     runningTasks = new RunningTasks(loop, coreCount);
     balancer =
-        new CoreBalancer<>(coreCount, TaskExecution::getCoreIndex, TaskExecution::moveToCore);
+        new CoreBalancer<>(coreCount, ScheduledTask::getCoreIndex, ScheduledTask::moveToCore);
   }
 
   public RunningTasks getRunningTasks() {
@@ -61,11 +61,11 @@ public final class ParallelExecutor {
    * @param onExecuted receives each task that has run, and its outcome
    */
   Optional<Crash> executeBlocks(
-      Collection<TaskExecution> tasks,
+      Collection<ScheduledTask> tasks,
       BooleanSupplier shouldYield,
-      BiConsumer<TaskExecution, BlockRunner.Outcome> onExecuted) {
+      BiConsumer<ScheduledTask, StepOutcome> onExecuted) {
     var jobsByCore = new TreeMap<Integer, CoreJob>();
-    for (TaskExecution task : tasks) {
+    for (ScheduledTask task : tasks) {
       jobsByCore
           .computeIfAbsent(task.getCoreIndex(), _ -> new CoreJob(shouldYield))
           .tasks
@@ -93,10 +93,10 @@ public final class ParallelExecutor {
     return Optional.empty();
   }
 
-  private record Result(TaskExecution task, long nanos, BlockRunner.Outcome outcome) {}
+  private record Result(ScheduledTask task, long nanos, StepOutcome outcome) {}
 
   private final class CoreJob implements Runnable {
-    final List<TaskExecution> tasks = new ArrayList<>();
+    final List<ScheduledTask> tasks = new ArrayList<>();
     final List<Result> results = new ArrayList<>();
     final BooleanSupplier shouldYield;
     @Nullable Crash crash;
@@ -109,10 +109,10 @@ public final class ParallelExecutor {
     @Override
     public void run() {
       endNanos = loop.getNanoTime();
-      for (TaskExecution task : tasks) {
+      for (ScheduledTask task : tasks) {
         int coreIndex = runningTasks.beginTurn(task);
         try {
-          BlockRunner.Outcome outcome = task.runOffLoop(shouldYield);
+          StepOutcome outcome = task.runOffLoop(shouldYield);
           long startNanos = endNanos;
           endNanos = loop.getNanoTime();
           results.add(new Result(task, endNanos - startNanos, outcome));

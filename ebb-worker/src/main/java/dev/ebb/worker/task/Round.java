@@ -12,10 +12,10 @@ import java.util.function.Predicate;
 
 /** Blocks that are sealed together, and logged in one entry once they have been processed. */
 final class Round {
-  private final Map<Task, Long> endBlockNumbers = new LinkedHashMap<>();
+  private final Map<LoggedTask, Long> endBlockNumbers = new LinkedHashMap<>();
 
   /** A superset of the tasks with unprocessed blocks, so that no check passes the finished ones. */
-  private final Set<Task> unfinishedTasks = new LinkedHashSet<>();
+  private final Set<LoggedTask> unfinishedTasks = new LinkedHashSet<>();
 
   private final List<Runnable> callbacks = new ArrayList<>();
   private long sizeBytes;
@@ -23,7 +23,7 @@ final class Round {
   private boolean mustLogAll;
 
   /** Includes the blocks that {@code task} has so far, which have grown by {@code addedBytes}. */
-  void addTask(Task task, int addedBytes) {
+  void addTask(LoggedTask task, int addedBytes) {
     endBlockNumbers.put(task, task.getNextBlockNumber());
     unfinishedTasks.add(task);
     sizeBytes += addedBytes;
@@ -58,7 +58,7 @@ final class Round {
     return part;
   }
 
-  Set<Task> getTasks() {
+  Set<LoggedTask> getTasks() {
     return endBlockNumbers.keySet();
   }
 
@@ -84,9 +84,9 @@ final class Round {
   }
 
   /** Returns whether a task that meets {@code condition} has an unprocessed block of this round. */
-  boolean hasUnfinishedTask(Predicate<Task> condition) {
-    for (Iterator<Task> tasks = unfinishedTasks.iterator(); tasks.hasNext(); ) {
-      Task task = tasks.next();
+  boolean hasUnfinishedTask(Predicate<LoggedTask> condition) {
+    for (Iterator<LoggedTask> tasks = unfinishedTasks.iterator(); tasks.hasNext(); ) {
+      LoggedTask task = tasks.next();
       if (isFinished(task)) {
         tasks.remove();
       } else if (condition.test(task)) {
@@ -96,7 +96,7 @@ final class Round {
     return false;
   }
 
-  private boolean isFinished(Task task) {
+  private boolean isFinished(LoggedTask task) {
     return !task.hasUnprocessedBlockBefore(Objects.requireNonNull(endBlockNumbers.get(task)));
   }
 }

@@ -25,7 +25,7 @@ final class RoundQueue implements AutoCloseable {
 
   private final EventLoop loop;
   private final Supplier<Duration> flushInterval;
-  private final Consumer<Task> sealer;
+  private final Consumer<LoggedTask> sealer;
   private final Consumer<Round> committer;
   private final DeadlineTimer startTimer;
   private final DeadlineTimer commitTimer;
@@ -41,7 +41,7 @@ final class RoundQueue implements AutoCloseable {
   RoundQueue(
       EventLoop loop,
       Supplier<Duration> flushInterval,
-      Consumer<Task> sealer,
+      Consumer<LoggedTask> sealer,
       Consumer<Round> committer) {
     this.loop = loop;
     this.flushInterval = flushInterval;
@@ -108,7 +108,7 @@ final class RoundQueue implements AutoCloseable {
     startedRounds.clear();
   }
 
-  boolean hasStartedRoundWith(Task task) {
+  boolean hasStartedRoundWith(LoggedTask task) {
     for (StartedRound started : startedRounds) {
       if (started.round.getTasks().contains(task)) {
         return true;
@@ -117,7 +117,7 @@ final class RoundQueue implements AutoCloseable {
     return false;
   }
 
-  boolean hasRoundWith(Task task) {
+  boolean hasRoundWith(LoggedTask task) {
     return hasStartedRoundWith(task) || nextRound.getTasks().contains(task);
   }
 
@@ -154,10 +154,10 @@ final class RoundQueue implements AutoCloseable {
   private long findCommitNanos(StartedRound started) {
     long nowNanos = loop.getNanoTime();
     long deadlineNanos = started.startNanos + flushInterval.get().toNanos();
-    if (started.round.hasUnfinishedTask(Task::canProcess)) {
+    if (started.round.hasUnfinishedTask(LoggedTask::canProcess)) {
       return deadlineNanos;
     }
-    if (!started.round.hasUnfinishedTask(Task::isWaitingForStore)) {
+    if (!started.round.hasUnfinishedTask(LoggedTask::isWaitingForStore)) {
       return nowNanos;
     }
     long timeoutNanos = RoundTrigger.computeTimeoutNanos(flushInterval.get());

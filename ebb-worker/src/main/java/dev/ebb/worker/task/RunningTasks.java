@@ -42,7 +42,7 @@ public final class RunningTasks {
   }
 
   /** Returns the argument for {@link #endTurn}, since a task can change its core in a turn. */
-  int beginTurn(TaskExecution task) {
+  int beginTurn(ScheduledTask task) {
     turnsByCore.setRelease(
         task.getCoreIndex(), new Turn(task.getId(), task.getCallGuard(), loop.getStackSampler()));
     return task.getCoreIndex();

@@ -4,6 +4,7 @@ import dev.ebb.cluster.trace.Trace;
 import dev.ebb.worker.format.Block;
 import dev.ebb.worker.format.Input;
 import dev.ebb.worker.input.InputPositions;
+import dev.ebb.worker.trace.TaskTracer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,7 +12,9 @@ import org.jspecify.annotations.Nullable;
  * can be is done once for them all. Close it before anything else uses the task.
  */
 public final class SliceIntake implements AutoCloseable {
-  private final Task task;
+  private final AdmittingTask task;
+  private final Admission admission;
+  private final TaskTracer tracer;
   private final GroupCommit groupCommit;
   private final InputPositions positions;
   private final int layoutVersion;
@@ -19,13 +22,20 @@ public final class SliceIntake implements AutoCloseable {
   private final boolean hadCapacity;
   private int admittedBytes;
 
-  SliceIntake(Task task, TaskServices services, InputPositions positions) {
+  SliceIntake(
+      AdmittingTask task,
+      TaskServices services,
+      Admission admission,
+      InputPositions positions,
+      TaskTracer tracer) {
     this.task = task;
+    this.admission = admission;
     this.positions = positions;
+    this.tracer = tracer;
     groupCommit = services.groupCommit();
     layoutVersion = services.versions().getLayout().version();
     nowMs = services.loop().getWallTimeMs();
-    hadCapacity = task.hasCapacity();
+    hadCapacity = admission.hasCapacity();
   }
 
   /**
@@ -38,16 +48,16 @@ public final class SliceIntake implements AutoCloseable {
       return false; // Not even its source has been validated.
     }
     InputPositions.Verdict verdict = positions.classify(slice, isOldest);
-    if (verdict != InputPositions.Verdict.NEXT || !hadCapacity || task.isInboxFull()) {
+    if (verdict != InputPositions.Verdict.NEXT || !hadCapacity || admission.isInboxFull()) {
       return verdict == InputPositions.Verdict.DUPLICATE;
     }
     if (slice.version() > task.getVersion()) {
       task.upgradeVersion(); // A version can read only its own and earlier records.
     }
-    task.addInput(slice, nowMs);
+    admission.addInput(slice, nowMs);
     admittedBytes += Block.getSizeBytes(slice);
-    if (trace != null && !task.isSpilling()) {
-      task.getTracer().onSliceAdmitted(task.getNextBlockNumber() - 1, trace);
+    if (trace != null && !admission.isSpilling()) {
+      tracer.onSliceAdmitted(task.getNextBlockNumber() - 1, trace);
     }
     return true;
   }

@@ -2,10 +2,10 @@ package dev.ebb.worker.task;
 
 import dev.ebb.runtime.eventtime.IngressStall;
 import dev.ebb.runtime.eventtime.IngressStall.Kind;
+import dev.ebb.runtime.eventtime.ProducerTracker;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,13 +33,45 @@ final class StallTracker {
   private long resetDelayMs;
 
   /** Null once clients cannot be waiting for a previous owner. */
-  private @Nullable BooleanSupplier haveOwnersRejoined;
+  private @Nullable PreviousOwners previousOwners;
 
   private long failoverTimeMs;
+  private long takeoverTimeMs;
+  private boolean hasLongSilence;
 
-  /** Sets the check whether the nodes of the task's failed owners are members again. */
-  void watchPreviousOwners(BooleanSupplier check) {
-    haveOwnersRejoined = check;
+  /** Until when a producer that no owner has seen may be waiting for a failed one. */
+  private long unknownProducerEndMs;
+
+  /** Sets the task's failed owners. */
+  void watchPreviousOwners(PreviousOwners owners) {
+    previousOwners = owners;
+  }
+
+  /**
+   * Prolongs the next block's wait for unknown producers while a failed owner is silent. Only that
+   * owner knows who waits for it, until their request timeouts.
+   */
+  void recordSilentOwners() {
+    long silenceMs = updateTimeMs - takeoverTimeMs;
+    boolean hadLongSilence = hasLongSilence;
+    // The failover's own wait covers one backoff, and its end causes a block.
+    hasLongSilence = isAwaitingSilentOwner() && silenceMs >= ProducerTracker.MAX_BACKOFF_MS;
+    if (hasLongSilence || hadLongSilence) {
+      // TCP doubles its backoff, so a client can need as long again to learn of the node's return.
+      long waitMs =
+          Math.min(
+              2 * silenceMs - ProducerTracker.MAX_BACKOFF_MS,
+              ProducerTracker.MAX_REQUEST_TIMEOUT_MS);
+      unknownProducerEndMs = Math.max(updateTimeMs, takeoverTimeMs + waitMs);
+    }
+    if (updateTimeMs <= unknownProducerEndMs) {
+      listProducer(
+          delayedProducerIds,
+          IngressStall.UNKNOWN_PRODUCER_ID,
+          Kind.PAUSE,
+          updateTimeMs,
+          updateTimeMs);
+    }
   }
 
   /** A task that has had another owner was unavailable since its last block, at the earliest. */
@@ -49,6 +81,7 @@ final class StallTracker {
       availableTimeMs = timeMs;
       failoverTimeMs = lastBlockTimeMs;
       if (lastBlockTimeMs > 0) {
+        takeoverTimeMs = timeMs;
         addStall(Kind.DISCONNECTION, lastBlockTimeMs, timeMs, timeMs - lastBlockTimeMs);
       }
     }
@@ -73,6 +106,18 @@ final class StallTracker {
         /* resetDelayMs= */ 0);
   }
 
+  TransientState.FailoverWait describeFailoverWait() {
+    return new TransientState.FailoverWait(
+        previousOwners == null ? List.of() : previousOwners.listUnresponsiveNodes(),
+        takeoverTimeMs,
+        unknownProducerEndMs);
+  }
+
+  void continueFailoverWait(TransientState.FailoverWait wait) {
+    takeoverTimeMs = wait.takeoverTimeMs();
+    unknownProducerEndMs = wait.endMs();
+  }
+
   /** Replaces {@link #recordStart}, since the previous owner redirects the producers. */
   void recordMigration(IngressStall handover, long lastBlockTimeMs) {
     if (lastBlockTimeMs == 0) {
@@ -93,8 +138,8 @@ final class StallTracker {
           timeMs,
           Math.max(0, stalledMs));
     }
-    if (failoverTimeMs > 0 && haveOwnersRejoined != null && haveOwnersRejoined.getAsBoolean()) {
-      haveOwnersRejoined = null;
+    if (failoverTimeMs > 0 && previousOwners != null && previousOwners.haveRejoined()) {
+      previousOwners = null;
       resetDelayMs = timeMs - failoverTimeMs;
       addStall(Kind.BACKPRESSURE, timeMs, timeMs, 0);
     }
@@ -157,6 +202,13 @@ final class StallTracker {
     refusedProducerIds.clear();
     delayedProducerIds.clear();
     return stall;
+  }
+
+  private boolean isAwaitingSilentOwner() {
+    return previousOwners != null
+        && takeoverTimeMs > 0
+        && updateTimeMs - takeoverTimeMs <= ProducerTracker.MAX_REQUEST_TIMEOUT_MS
+        && previousOwners.isAnySilent();
   }
 
   private void listProducer(

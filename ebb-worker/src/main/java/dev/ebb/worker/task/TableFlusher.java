@@ -21,25 +21,23 @@ import org.jspecify.annotations.Nullable;
 public final class TableFlusher {
   private static final long RETRY_NANOS = Duration.ofMillis(250).toNanos();
 
-  /** Asks {@code target} to flush all that it has acknowledged. A retry has the same {@code id}. */
-  public record Request(TaskId source, TaskId target, long id) {}
-
-  private record SentRequest(Request request, long endSequence, long sendNanos) {}
+  private record SentRequest(FlushRequest request, long endSequence, long sendNanos) {}
 
   private static final class ReceivedRequest {
-    final Request request;
+    final FlushRequest request;
     final long endBlockNumber;
     Runnable onFlushed = () -> {};
     @Nullable List<Outbox.Mark> marks;
 
-    ReceivedRequest(Request request, long endBlockNumber) {
+    ReceivedRequest(FlushRequest request, long endBlockNumber) {
       this.request = request;
       this.endBlockNumber = endBlockNumber;
     }
   }
 
-  private final Task task;
+  private final AdmittingTask task;
   private final TaskServices services;
+  private final Admission admission;
   private final Inbox inbox;
   private final Outbox outbox;
   private final Map<TaskId, Long> flushedEndsByTarget = new HashMap<>();
@@ -49,31 +47,33 @@ public final class TableFlusher {
   private Set<String> awaitedTables = Set.of();
   private int pathsVersion;
 
-  TableFlusher(Task task, TaskServices services, Inbox inbox, Outbox outbox) {
+  TableFlusher(
+      AdmittingTask task, TaskServices services, Admission admission, Inbox inbox, Outbox outbox) {
     this.task = task;
     this.services = services;
+    this.admission = admission;
     this.inbox = inbox;
     this.outbox = outbox;
   }
 
   /** Takes a request to this task, which must be running. */
-  public void onRequest(Request request, Runnable onFlushed) {
+  public void onRequest(FlushRequest request, Runnable onFlushed) {
     task.wakeUp();
-    ReceivedRequest received = receivedBySource.get(request.source);
+    ReceivedRequest received = receivedBySource.get(request.source());
     if (received == null || !received.request.equals(request)) {
       received = new ReceivedRequest(request, inbox.getNextBlockNumber());
-      receivedBySource.put(request.source, received);
+      receivedBySource.put(request.source(), received);
     }
     received.onFlushed = onFlushed;
     answerRequests();
   }
 
   /** Takes the answer to a request of this task. */
-  public void onFlushed(Request request) {
-    SentRequest sent = sentByTarget.get(request.target);
+  public void onFlushed(FlushRequest request) {
+    SentRequest sent = sentByTarget.get(request.target());
     if (sent != null && sent.request.equals(request)) {
-      sentByTarget.remove(request.target);
-      flushedEndsByTarget.put(request.target, sent.endSequence);
+      sentByTarget.remove(request.target());
+      flushedEndsByTarget.put(request.target(), sent.endSequence);
       task.advance();
     }
   }
@@ -92,7 +92,7 @@ public final class TableFlusher {
    * Returns whether the outbox has all rows of the released blocks, and their targets are known.
    */
   boolean canMarkRows() {
-    return tryUpdatePaths() && (targets.chains().isEmpty() || !task.hasUnfinishedWork());
+    return tryUpdatePaths() && (targets.chains().isEmpty() || !admission.hasUnfinishedWork());
   }
 
   /**
@@ -139,7 +139,7 @@ public final class TableFlusher {
     long nowNanos = services.loop().getNanoTime();
     SentRequest sent = sentByTarget.get(target);
     if (sent == null) {
-      var request = new Request(task.getId(), target, services.loop().getRandom().nextLong());
+      var request = new FlushRequest(task.getId(), target, services.loop().getRandom().nextLong());
       sendRequest(new SentRequest(request, mark.channel().getAcknowledgedEnd(), nowNanos));
     } else if (nowNanos - sent.sendNanos > RETRY_NANOS) {
       sendRequest(new SentRequest(sent.request, sent.endSequence, nowNanos));
@@ -148,7 +148,7 @@ public final class TableFlusher {
   }
 
   private void sendRequest(SentRequest sent) {
-    sentByTarget.put(sent.request.target, sent);
+    sentByTarget.put(sent.request.target(), sent);
     services.flushRequester().accept(sent.request);
   }
 

@@ -10,7 +10,6 @@ import dev.ebb.runtime.operator.BoundedOutput;
 import dev.ebb.runtime.operator.CallGuard;
 import dev.ebb.runtime.operator.ChainExecutor;
 import dev.ebb.state.TaskStore;
-import dev.ebb.state.UploadBacklog;
 import dev.ebb.worker.changelog.ChangelogRecorder;
 import dev.ebb.worker.external.TaskExternalValues;
 import dev.ebb.worker.format.Block;
@@ -29,7 +28,6 @@ import dev.ebb.worker.trace.TaskTracer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  * admitted by sequence number, processed, and logged by the {@link GroupCommit}. What they cause
  * leaves once they are durable, because a replay would then cause the same, or notice.
  */
-public final class Task {
+public final class Task implements AdmittingTask {
   /** Bounds the delay of whatever changes without waking the task. */
   private static final long MAX_SLEEP_MS = 10_000;
 
@@ -53,10 +51,10 @@ public final class Task {
   private final Inbox inbox;
   private final InputSpill spill;
   private final BacklogLimit backlogLimit = new BacklogLimit();
-  private final WriteEstimator writes = new WriteEstimator();
+  private final Admission admission;
   private final Outbox outbox;
   private final TaskOutputs outputs;
-  private final ChangelogRecorder effects;
+  private final ChangelogRecorder changelog;
   private final TableFlusher tableFlusher;
   private final Ingress ingress;
   private final CallGuard callGuard;
@@ -69,13 +67,10 @@ public final class Task {
   private final TaskWatermarks watermarks;
   private List<LogRecord.Checksums> unloggedChecksums = new ArrayList<>();
 
-  // What the latest executor has reported. Until one has run a block, they are assumptions.
+  /** What the latest executor has reported. Until one has run a block, it is an assumption. */
   private boolean tracksProducers = true;
-  private boolean hasQueuedOutputs;
-  private boolean hasUnfinishedWork;
 
   private long checkpointedBlockNumber = -1;
-  private long admittedBytes;
 
   /** Ticks before this time have nothing to do. It is 0 while the task is awake. */
   private long sleepEndMs;
@@ -107,27 +102,34 @@ public final class Task {
             services.onChannelReady(),
             this::advance);
     outputs = new TaskOutputs(id, services, tracer, state, outbox, snapshot);
-    effects = new ChangelogRecorder(state, outputs);
-    tableFlusher = new TableFlusher(this, services, inbox, outbox);
-    ingress = new Ingress(this, services, positions, inbox, outbox, stalls);
+    changelog = new ChangelogRecorder(state, outputs);
     callGuard = new CallGuard(services.loop()::runOnLargeStack);
     externalValues = services.externalValues().createTaskView();
     binding =
-        new ExecutorBinding(id, services, state, callGuard, effects, snapshot.combineBuffers());
+        new ExecutorBinding(id, services, state, callGuard, changelog, snapshot.combineBuffers());
+    calls = new TaskCalls(services, lifecycle, inbox, store, binding);
+
+    admission =
+        new Admission(
+            this, services, lifecycle, positions, inbox, spill, outbox, store, calls, backlogLimit);
+    boolean hasQueueTable = BoundedOutput.hasQueueTable(snapshot.tableNames());
+    admission.setPendingWork(hasQueueTable, hasQueueTable);
+    tableFlusher = new TableFlusher(this, services, admission, inbox, outbox);
+    ingress =
+        new Ingress(
+            services, lifecycle, admission, tableFlusher, positions, inbox, outbox, stalls, tracer);
 
     replay =
         new Replay(id, lifecycle, inbox, positions, outputs, callGuard, this::scheduleExecution);
-    calls = new TaskCalls(this, services, binding);
     execution = new TaskExecution(this, services, state, inbox, outbox, binding);
     watermarks =
         new TaskWatermarks(
             new WatermarkPublisher(outbox, services.loop()::getNanoTime),
             this::limitSleepForWatermarks);
     inbox.setFirstInputs(this::takeFirstInputs);
-    hasQueuedOutputs = BoundedOutput.hasQueueTable(snapshot.tableNames());
-    hasUnfinishedWork = hasQueuedOutputs;
   }
 
+  @Override
   public TaskId getId() {
     return id;
   }
@@ -145,7 +147,7 @@ public final class Task {
   }
 
   public ChangelogRecorder getChangelogRecorder() {
-    return effects;
+    return changelog;
   }
 
   public TableFlusher getTableFlusher() {
@@ -166,7 +168,7 @@ public final class Task {
   }
 
   public boolean isRunning() {
-    return lifecycle.getPhase() == Phase.RUNNING;
+    return lifecycle.isRunning();
   }
 
   boolean isClosed() {
@@ -200,7 +202,7 @@ public final class Task {
 
   /** Returns whether a recovery from a checkpoint of this moment would need the task's faults. */
   public boolean hasPendingFault() {
-    return isHalted() || (isSpilling() && !callGuard.listUnmatchedRequests().isEmpty());
+    return isHalted() || (spill.isActive() && !callGuard.listUnmatchedRequests().isEmpty());
   }
 
   public boolean isAwaitingCheckpoint() {
@@ -228,7 +230,7 @@ public final class Task {
     return state.createDetachedView();
   }
 
-  /** Returns the version of the pipeline for each new block. A replayed block keeps its own. */
+  @Override
   public int getVersion() {
     return execution.getVersion();
   }
@@ -244,7 +246,7 @@ public final class Task {
     outbox.adoptLayout(services.versions().getLayout());
   }
 
-  /** Runs all blocks that have not begun with the current version. */
+  @Override
   public void upgradeVersion() {
     wakeUp();
     execution.setVersion(services.versions().getLayout().version());
@@ -268,7 +270,7 @@ public final class Task {
   }
 
   public SliceIntake openSliceIntake() {
-    return new SliceIntake(this, services, positions);
+    return new SliceIntake(this, services, admission, positions, tracer);
   }
 
   /** Prepares for a group commit: retries waiting batches, and logs the time if a timer is due. */
@@ -288,7 +290,7 @@ public final class Task {
       recordAvailability(taskTimeMs);
     }
     if (next != null) {
-      if (outbox.blocksProcessing() || isSpilling()) {
+      if (outbox.blocksProcessing() || spill.isActive()) {
         replay.finishBefore(next);
       }
       if (isRunning()) {
@@ -296,10 +298,10 @@ public final class Task {
       }
       loadSpilledBlocks();
       execution.scheduleIfRunnable(); // Its version may have loaded, or a congestion has ended.
-    } else if (canOpenBlock()
-        && (hasQueuedOutputs || !isAwaitingUploads())
+    } else if (admission.canOpenBlock()
+        && (admission.hasQueuedOutputs() || !admission.isAwaitingUploads())
         && needsEmptyBlock(taskTimeMs)) {
-      if (isAwaitingUploads()) {
+      if (admission.isAwaitingUploads()) {
         // A later block time would fire timers, which can refill the output queue without bound.
         inbox.openAtBlockTime(listOutputLimits());
       } else {
@@ -324,8 +326,8 @@ public final class Task {
     return true;
   }
 
-  /** Ends a sleep. It must precede every change that a tick may have to act on. */
-  void wakeUp() {
+  @Override
+  public void wakeUp() {
     if (sleepEndMs != 0) {
       sleepEndMs = 0;
       if (skippedTickMs != 0) {
@@ -340,7 +342,7 @@ public final class Task {
   private void sleepIfIdle(long nowMs) {
     if (isRunning()
         && inbox.peekUnprocessed() == null
-        && !hasUnfinishedWork
+        && !admission.hasUnfinishedWork()
         && binding.getVersion() == getVersion()
         && ingress.isEmpty()
         && !calls.hasQueues()
@@ -428,8 +430,8 @@ public final class Task {
   }
 
   /** See {@link StallTracker#watchPreviousOwners}. */
-  public void watchPreviousOwners(BooleanSupplier haveRejoined) {
-    stalls.watchPreviousOwners(haveRejoined);
+  public void watchPreviousOwners(PreviousOwners owners) {
+    stalls.watchPreviousOwners(owners);
   }
 
   public TransientState getTransientState() {
@@ -440,11 +442,13 @@ public final class Task {
         isHalted(),
         backlogLimit.getActiveLimit(),
         outbox.isThrottling(),
-        stalls.createHandover(inbox.getBlockTimeMs()));
+        stalls.createHandover(inbox.getBlockTimeMs()),
+        stalls.describeFailoverWait());
   }
 
   public void restoreTransientState(TransientState restored) {
     stalls.recordMigration(restored.stall(), inbox.getBlockTimeMs());
+    stalls.continueFailoverWait(restored.failoverWait());
     long taskTimeMs = inbox.readTimeMs(services.loop().getWallTimeMs());
     callGuard.addRecordsToSkip(restored.recordsToSkip());
     backlogLimit.adoptLimit(restored.maxQueuedRecords(), taskTimeMs);
@@ -455,7 +459,7 @@ public final class Task {
   }
 
   /** Returns the latest inputs that the task has processed, or null if there were none. */
-  public WarmUp.@Nullable Sample getSample() {
+  public @Nullable BlockSample getSample() {
     return execution.getSample();
   }
 
@@ -515,7 +519,7 @@ public final class Task {
             ingress.takeAdmittedRecords(),
             ingress.takeLatestTimestampMs(),
             processedRecords,
-            admittedBytes,
+            admission.takeAdmittedBytes(),
             executionNanos - reportedExecutionNanos,
             outbox.takeRecordCounts(),
             inbox.countBacklogRecords(),
@@ -529,10 +533,8 @@ public final class Task {
         .getBatchSizer()
         .setNanosPerRecord(processedRecords == 0 ? 0 : report.executionNanos() / processedRecords);
 
-    backlogLimit.recordThroughput(processedRecords, report.executionNanos());
-    writes.addSample(processedRecords, getStore().getWrittenBytes());
+    admission.recordThroughput(processedRecords, report.executionNanos());
 
-    admittedBytes = 0;
     reportedExecutionNanos = executionNanos;
     boolean isSettled =
         report.phase() == TaskReport.Phase.RUNNING
@@ -541,39 +543,6 @@ public final class Task {
             && !report.isBackpressured();
     idleReport = isSettled ? report.clearCounts() : null;
     return report;
-  }
-
-  /**
-   * Unfinished work and queued calls precede new inputs, unless the task waits for tasks of the
-   * same chain: these may be waiting for this one in turn.
-   */
-  boolean hasCapacity() {
-    return canOpenBlock()
-        && !isAwaitingUploads()
-        && (!(isFinishingWork() || isAwaitingCalls()) || outbox.blocksIngress());
-  }
-
-  /** See {@link InputSpill#isActive}. */
-  boolean isSpilling() {
-    return spill.isActive();
-  }
-
-  /** Returns whether outputs of processed blocks may be waiting in the store. */
-  boolean hasQueuedOutputs() {
-    return hasQueuedOutputs;
-  }
-
-  boolean hasUnfinishedWork() {
-    return hasUnfinishedWork;
-  }
-
-  /** Spilled blocks come before any empty one, so they finish the work themselves. */
-  private boolean isFinishingWork() {
-    return hasUnfinishedWork && !isSpilling();
-  }
-
-  private boolean isAwaitingCalls() {
-    return calls.isBacklogged() && !isSpilling();
   }
 
   private String describeWait() {
@@ -586,13 +555,13 @@ public final class Task {
     if (isRunning() && binding.isRewritingState()) {
       return "it is converting the keys that an earlier release has stored";
     }
-    return isRunning() && isAwaitingUploads()
+    return isRunning() && admission.isAwaitingUploads()
         ? "its input is throttled until the object store has caught up"
         : externalValues.describeWait().or(calls::describeWait).orElse("");
   }
 
   private boolean needsEmptyBlock(long taskTimeMs) {
-    if (hasQueuedOutputs && outbox.blocksIngress()) {
+    if (admission.hasQueuedOutputs() && outbox.blocksIngress()) {
       return false;
     }
     executorWakeupTimeMs = execution.getWakeupTimeMs();
@@ -606,60 +575,20 @@ public final class Task {
     return services.versions().getLayout().chains().get(id.chain()).isSource();
   }
 
-  private boolean canOpenBlock() {
-    return isRunning()
-        && !outbox.isRetainingSlices()
-        && !isInboxFull()
-        && (isSpilling() || !outbox.isCongested())
-        && services.groupCommit().hasCapacity();
-  }
-
-  boolean isInboxFull() {
-    if (isSpilling()) {
-      return spill.isFull();
-    }
-    return inbox.getSizeBytes() >= services.limits().getInboxBytes()
-        || backlogLimit.isReachedBy(inbox.getRecordCount())
-        || wouldInboxFillUploadBacklog();
-  }
-
-  /** Small records can write much, and throttled senders offer all that they have at once. */
-  private boolean wouldInboxFillUploadBacklog() {
-    long expectedBytes = writes.estimateBytes(inbox.getRecordCount());
-    return expectedBytes > 0 && getStore().wouldFillUploadBacklog(expectedBytes);
-  }
-
-  /** This holds back inputs and timers, but not the outputs that are queued already. */
-  private boolean isAwaitingUploads() {
-    return getStore().getUploadBacklog() == UploadBacklog.FULL;
-  }
-
-  void admit(Input.Produced batch) {
-    addInput(batch, services.loop().getWallTimeMs());
-    services.groupCommit().onBatchAdmitted(this, Block.getSizeBytes(batch));
-    scheduleIfRunnable();
-  }
-
-  /** The caller must report {@code input} to the group commit. */
-  void addInput(Input input, long nowMs) {
-    wakeUp();
-    positions.advance(input);
-    admittedBytes += input.payload().length();
-    inbox.add(input, nowMs);
-  }
-
-  void scheduleIfRunnable() {
+  @Override
+  public void scheduleIfRunnable() {
     execution.scheduleIfRunnable();
   }
 
-  void sealBlock() {
+  @Override
+  public void sealBlock() {
     tracer.onBlocksSealed();
     inbox.sealIfOpen();
     execution.scheduleIfRunnable();
   }
 
-  /** Seals the block, and runs it before those of the tasks that were runnable already. */
-  void sealBlockWithPriority() {
+  @Override
+  public void sealBlockWithPriority() {
     tracer.onBlocksSealed();
     inbox.sealIfOpen();
     if (execution.canProcess()) {
@@ -672,6 +601,7 @@ public final class Task {
     return inbox.getReleasedEndNumber();
   }
 
+  @Override
   public long getNextBlockNumber() {
     return inbox.getNextBlockNumber();
   }
@@ -685,37 +615,44 @@ public final class Task {
     return inbox.hasUnloggedBlocks() || inbox.getReadyInputCount() > 0;
   }
 
+  @Override
   public boolean hasUnprocessedBlockBefore(long endBlockNumber) {
     Block next = inbox.peekUnprocessed();
     return next != null && next.number() < endBlockNumber;
   }
 
-  boolean canProcess() {
+  @Override
+  public boolean canProcess() {
     return execution.canProcess();
   }
 
-  boolean isWaitingForStore() {
+  @Override
+  public boolean isWaitingForStore() {
     return execution.isWaitingForStore();
   }
 
-  boolean hasUnloggedBlocks() {
+  @Override
+  public boolean hasUnloggedBlocks() {
     return inbox.hasUnloggedBlocks();
   }
 
-  boolean hasUnloggedSliceBefore(long endBlockNumber) {
+  @Override
+  public boolean hasUnloggedSliceBefore(long endBlockNumber) {
     return inbox.hasUnloggedSliceBefore(endBlockNumber);
   }
 
-  long getDeferredBatchBytes() {
+  @Override
+  public long getDeferredBatchBytes() {
     return inbox.getDeferredBatchBytes();
   }
 
   /** See {@link Inbox#takeUnlogged}. A task that does not run, or that spills, defers nothing. */
-  LogRecord takeLogRecord(long maxDeferredBytes, boolean canDeferSlices) {
+  @Override
+  public LogRecord takeLogRecord(long maxDeferredBytes, boolean canDeferSlices) {
     tracer.onBlocksLogged();
-    boolean canDefer = isRunning() && !isSpilling();
+    boolean canDefer = isRunning() && !spill.isActive();
     List<Block> blocks =
-        canDeferSlices && canDefer && effects.canOmitSlices()
+        canDeferSlices && canDefer && changelog.canOmitSlices()
             ? inbox.takeProcessedUnlogged()
             : inbox.takeUnlogged(canDefer ? maxDeferredBytes : 0);
     var record = new LogRecord(blocks, unloggedChecksums);
@@ -723,8 +660,8 @@ public final class Task {
     return record;
   }
 
-  /** Reports that the blocks before {@code endBlockNumber} are durable, with their checksums. */
-  void releaseOutputs(long endBlockNumber) {
+  @Override
+  public void releaseOutputs(long endBlockNumber) {
     inbox.markReleased(endBlockNumber);
     outputs.release(endBlockNumber);
     watermarks.onBlocksReleased(endBlockNumber);
@@ -737,12 +674,13 @@ public final class Task {
     return tracer;
   }
 
-  int getCoreIndex() {
+  @Override
+  public int getCoreIndex() {
     return binding.getCoreIndex();
   }
 
-  /** Continues whatever has waited for space in the outbox, or for the store. */
-  void advance() {
+  @Override
+  public void advance() {
     loadSpilledBlocks();
     ingress.advance();
     execution.scheduleIfRunnable();
@@ -767,14 +705,13 @@ public final class Task {
     int[] actual = executor.getChecksums();
     int outputVersion = executor.getOutputVersion();
     tracksProducers = expected != null || executor.tracksProducers();
-    hasQueuedOutputs = executor.hasQueuedOutputs();
-    hasUnfinishedWork = executor.hasUnfinishedWork();
+    admission.setPendingWork(executor.hasQueuedOutputs(), executor.hasUnfinishedWork());
     if (expected == null) {
       if (outputVersion != binding.getVersion()) {
-        effects.endSeries(); // The log has only the version that ran the block.
+        changelog.endSeries(); // The log has only the version that ran the block.
       }
       if (!callGuard.listSkippedCalls().isEmpty()) {
-        effects.endSeries(); // Only a replayed call consumes the operator's request to skip it.
+        changelog.endSeries(); // Only a replayed call consumes the operator's request to skip it.
       }
       unloggedChecksums.add(
           new LogRecord.Checksums(
@@ -783,8 +720,8 @@ public final class Task {
               actual,
               callGuard.listSkippedCalls(),
               executor.getRevision(),
-              effects.finishBlock(block, binding::takeSnapshot)));
-      if (effects.canOmitSlices() && block.hasSlice()) {
+              changelog.finishBlock(block, binding::takeSnapshot)));
+      if (changelog.canOmitSlices() && block.hasSlice()) {
         inbox.replaceUnlogged(block.removeSliceRecords());
       }
       services.groupCommit().onProcessed(this);
@@ -809,7 +746,7 @@ public final class Task {
     }
     callGuard.finishBlock();
     inbox.removeProcessed();
-    if (isSpilling()) {
+    if (spill.isActive()) {
       callGuard.extendSearch(); // A producer's retry of the failed record follows the spill.
       loadSpilledBlocks();
     }
@@ -827,17 +764,18 @@ public final class Task {
     recordAvailability(timeMs);
     if (tracksProducers) {
       ingress.recordDelays();
+      stalls.recordSilentOwners();
     }
     IngressStall stall = stalls.takeStall();
     if (stall != null && tracksProducers) {
       inputs.add(new Input.IngressStalled(stall));
     }
-    if (!isFinishingWork()) {
+    if (!admission.isFinishingWork()) {
       inputs.addAll(watermarks.takeInputs(timeMs, getVersion()));
       inputs.addAll(calls.takeResults());
     }
     inputs.addAll(listOutputLimits());
-    if (isSpilling()) {
+    if (spill.isActive()) {
       inputs.add(new Input.OutputRelease());
     }
     return inputs;

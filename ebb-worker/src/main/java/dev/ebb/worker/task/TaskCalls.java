@@ -5,7 +5,9 @@ import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.runtime.async.CallDispatcher;
 import dev.ebb.runtime.operator.CallQueue;
 import dev.ebb.state.StateUnavailableException;
+import dev.ebb.state.TaskStore;
 import dev.ebb.worker.format.Input;
+import dev.ebb.worker.input.Inbox;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -17,7 +19,9 @@ import org.jspecify.annotations.Nullable;
  * standby and a warm-up therefore make none.
  */
 final class TaskCalls {
-  private final Task task;
+  private final TaskLifecycle lifecycle;
+  private final Inbox inbox;
+  private final TaskStore store;
   private final EventLoop loop;
   private final ExecutorBinding binding;
   private final boolean isEnabled;
@@ -26,8 +30,15 @@ final class TaskCalls {
   private @Nullable Cancellable timeoutTimer;
   private boolean isWaitingForStore;
 
-  TaskCalls(Task task, TaskServices services, ExecutorBinding binding) {
-    this.task = task;
+  TaskCalls(
+      TaskServices services,
+      TaskLifecycle lifecycle,
+      Inbox inbox,
+      TaskStore store,
+      ExecutorBinding binding) {
+    this.lifecycle = lifecycle;
+    this.inbox = inbox;
+    this.store = store;
     this.binding = binding;
     loop = services.loop();
     isEnabled = services.mayCallServices();
@@ -37,7 +48,7 @@ final class TaskCalls {
   /** Starts the calls that can start, and collects the results. */
   void advance() {
     List<? extends CallQueue> queues = binding.findCallQueues();
-    if (!isEnabled || queues == null || !task.isRunning()) {
+    if (!isEnabled || queues == null || !lifecycle.isRunning()) {
       return;
     }
     dispatcher.setQueues(queues);
@@ -45,10 +56,10 @@ final class TaskCalls {
       return;
     }
     try {
-      dispatcher.advance(task.getReleasedEndBlockNumber(), getNowMs());
+      dispatcher.advance(inbox.getReleasedEndNumber(), getNowMs());
     } catch (StateUnavailableException _) {
       isWaitingForStore = true;
-      task.getStore().whenReadsComplete(this::continueAfterReads);
+      store.whenReadsComplete(this::continueAfterReads);
     }
     long timeoutMs = dispatcher.getNextTimeoutMs();
     if (timeoutTimer == null && timeoutMs != Long.MAX_VALUE) {

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * A task as the scheduler sees it. It decides whether the task's next block can run, and with which
  * version of the pipeline.
  */
-final class TaskExecution {
+final class TaskExecution implements ScheduledTask {
   /** A sample is run many times, so it must not hold a slow record. */
   private static final long MAX_SAMPLE_NANOS = Duration.ofSeconds(1).toNanos();
 
@@ -57,19 +57,23 @@ final class TaskExecution {
     runner = new BlockRunner(task, services, state, inbox, this::isBoundFor);
   }
 
-  Task getTask() {
-    return task;
+  @Override
+  public boolean isSpeculative() {
+    return replay.isSpeculative();
   }
 
-  TaskId getId() {
+  @Override
+  public TaskId getId() {
     return task.getId();
   }
 
-  CallGuard getCallGuard() {
+  @Override
+  public CallGuard getCallGuard() {
     return task.getCallGuard();
   }
 
-  boolean isServing() {
+  @Override
+  public boolean isServing() {
     return task.isServing();
   }
 
@@ -108,8 +112,8 @@ final class TaskExecution {
     scheduler.setLeaving(this, isLeaving);
   }
 
-  /** Returns whether an action, such as a checkpoint or a freeze, awaits the block's end. */
-  boolean hasActionAfterBlock() {
+  @Override
+  public boolean hasActionAfterBlock() {
     return runner.hasActionAfterBlock();
   }
 
@@ -126,10 +130,10 @@ final class TaskExecution {
     runner.finishBlock();
   }
 
-  WarmUp.@Nullable Sample getSample() {
+  @Nullable BlockSample getSample() {
     return sampleBlock == null
         ? null
-        : new WarmUp.Sample(
+        : new BlockSample(
             sampleBlock,
             binding.getVersion(),
             state.getTableNames(),
@@ -145,28 +149,30 @@ final class TaskExecution {
     return executionNanos;
   }
 
-  void addExecutionNanos(long nanos) {
+  @Override
+  public void addExecutionNanos(long nanos) {
     executionNanos += nanos;
     blockExecutionNanos += nanos;
     nanosSinceSlowTurn = nanos >= SLOW_TURN_NANOS ? 0 : nanosSinceSlowTurn + nanos;
   }
 
-  /** Returns whether a call has blocked the loop, and the task has executed little since. */
-  boolean hasSlowCalls() {
+  @Override
+  public boolean hasSlowCalls() {
     return nanosSinceSlowTurn < SLOW_TURN_NANOS;
   }
 
-  /** Returns the execution time since the turn in which the previous block was finished. */
-  long getBlockExecutionNanos() {
+  @Override
+  public long getBlockExecutionNanos() {
     return blockExecutionNanos;
   }
 
-  long getFinishedBlockCount() {
+  @Override
+  public long getFinishedBlockCount() {
     return finishedBlockCount;
   }
 
-  /** Returns whether the task has a block that the next commit waits for. */
-  boolean hasSealedBlock() {
+  @Override
+  public boolean hasSealedBlock() {
     return inbox.hasSealedBlock();
   }
 
@@ -174,8 +180,8 @@ final class TaskExecution {
     return runner.isWaitingForStore();
   }
 
-  /** Processes blocks until there are none, the task is blocked, or it should yield. */
-  void run(BooleanSupplier shouldYield) {
+  @Override
+  public void run(BooleanSupplier shouldYield) {
     boolean hadSealedBlock = hasSealedBlock();
     while (canProcess()) {
       runStep(shouldYield);
@@ -187,17 +193,18 @@ final class TaskExecution {
     replay.advance();
   }
 
-  boolean canRunOffLoop() {
+  @Override
+  public boolean canRunOffLoop() {
     return canProcess() && findRequiredVersion() == binding.getVersion() && runner.canRunOffLoop();
   }
 
-  /** See {@link BlockRunner#runStepsOffLoop}. */
-  BlockRunner.Outcome runOffLoop(BooleanSupplier shouldYield) {
+  @Override
+  public StepOutcome runOffLoop(BooleanSupplier shouldYield) {
     return runner.runStepsOffLoop(shouldYield);
   }
 
-  /** Does on the loop what the {@code outcome} of {@link #runOffLoop} requires. */
-  void continueOnLoop(BlockRunner.Outcome outcome) {
+  @Override
+  public void continueOnLoop(StepOutcome outcome) {
     if (canProcess()) {
       runner.handleOutcome(outcome);
     }
@@ -205,11 +212,13 @@ final class TaskExecution {
     replay.advance();
   }
 
-  int getCoreIndex() {
+  @Override
+  public int getCoreIndex() {
     return binding.getCoreIndex();
   }
 
-  void moveToCore(int index) {
+  @Override
+  public void moveToCore(int index) {
     runBetweenBlocks(
         () -> {
           if (task.isRunning()) {
@@ -224,7 +233,8 @@ final class TaskExecution {
     runner.releaseReplayBudget();
   }
 
-  void scheduleIfRunnable() {
+  @Override
+  public void scheduleIfRunnable() {
     if (canProcess()) {
       scheduler.schedule(this);
     }

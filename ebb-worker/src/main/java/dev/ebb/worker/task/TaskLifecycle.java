@@ -44,6 +44,10 @@ final class TaskLifecycle {
     return phase;
   }
 
+  boolean isRunning() {
+    return phase == Phase.RUNNING;
+  }
+
   void setPhase(Phase next) {
     phase = next;
   }

@@ -25,12 +25,12 @@ public final class TaskScheduler {
   private final ParallelExecutor cores;
   private final Supplier<Duration> flushInterval;
   private final BooleanSupplier committer;
-  private final BiConsumer<Task, Throwable> onError;
-  private final LinkedHashSet<TaskExecution> urgentTasks = new LinkedHashSet<>();
-  private final LinkedHashSet<TaskExecution> otherTasks = new LinkedHashSet<>();
-  private final LinkedHashSet<TaskExecution> replayingTasks = new LinkedHashSet<>();
-  private final LinkedHashSet<TaskExecution> leavingTasks = new LinkedHashSet<>();
-  private final LinkedHashSet<TaskExecution> deferredTasks = new LinkedHashSet<>();
+  private final BiConsumer<ScheduledTask, Throwable> onError;
+  private final LinkedHashSet<ScheduledTask> urgentTasks = new LinkedHashSet<>();
+  private final LinkedHashSet<ScheduledTask> otherTasks = new LinkedHashSet<>();
+  private final LinkedHashSet<ScheduledTask> replayingTasks = new LinkedHashSet<>();
+  private final LinkedHashSet<ScheduledTask> leavingTasks = new LinkedHashSet<>();
+  private final LinkedHashSet<ScheduledTask> deferredTasks = new LinkedHashSet<>();
   private final HandoverPriority handovers;
   private final ReplayPriority replayPriority = new ReplayPriority();
   private boolean isDeferringSlowCalls;
@@ -53,7 +53,7 @@ public final class TaskScheduler {
       ParallelExecutor cores,
       Supplier<Duration> flushInterval,
       BooleanSupplier committer,
-      BiConsumer<Task, Throwable> onError) {
+      BiConsumer<ScheduledTask, Throwable> onError) {
     this.loop = loop;
     this.metrics = metrics;
     this.cores = cores;
@@ -80,14 +80,14 @@ public final class TaskScheduler {
   }
 
   /** Gives {@code task} the next turn, unless it has a backlog, which could then starve others. */
-  void scheduleFirst(TaskExecution task) {
+  void scheduleFirst(ScheduledTask task) {
     if (!urgentTasks.contains(task)) {
       urgentTasks.addFirst(task);
     }
     schedule(task);
   }
 
-  void setLeaving(TaskExecution task, boolean isLeaving) {
+  void setLeaving(ScheduledTask task, boolean isLeaving) {
     if (isLeaving) {
       leavingTasks.add(task);
     } else {
@@ -95,7 +95,7 @@ public final class TaskScheduler {
     }
   }
 
-  void schedule(TaskExecution task) {
+  void schedule(ScheduledTask task) {
     if (!task.isServing()) {
       replayingTasks.add(task);
     } else if (task.hasSealedBlock()) {
@@ -122,7 +122,7 @@ public final class TaskScheduler {
       prioritizeLeavingTask();
     }
     while (hasRunnableTasks() && nowNanos - deadlineNanos < 0) {
-      TaskExecution task = chooseNextTask(nowNanos);
+      ScheduledTask task = chooseNextTask(nowNanos);
       boolean isReplay = !task.isServing();
       if (mustDefer(task)) {
         dequeueTask(task);
@@ -160,7 +160,7 @@ public final class TaskScheduler {
    * second time slice starts with the one that the oldest migration waits for.
    */
   private void prioritizeLeavingTask() {
-    for (TaskExecution task : leavingTasks) {
+    for (ScheduledTask task : leavingTasks) {
       if (task.hasActionAfterBlock() && urgentTasks.contains(task)) {
         urgentTasks.addFirst(task);
         return;
@@ -169,7 +169,7 @@ public final class TaskScheduler {
   }
 
   /** A task keeps its position until its block is finished, so the oldest blocks finish first. */
-  private void runTurn(TaskExecution task, BooleanSupplier shouldYield) {
+  private void runTurn(ScheduledTask task, BooleanSupplier shouldYield) {
     long finishedBlockCount = task.getFinishedBlockCount();
     runOnLoop(task, () -> task.run(shouldYield));
     if (urgentTasks.contains(task)
@@ -179,17 +179,16 @@ public final class TaskScheduler {
     }
   }
 
-  private TaskExecution chooseNextTask(long nowNanos) {
+  private ScheduledTask chooseNextTask(long nowNanos) {
     boolean hasServingTasks = !urgentTasks.isEmpty() || !otherTasks.isEmpty();
     if (!hasServingTasks) {
       servingStartNanos = nowNanos;
     }
     if (!replayingTasks.isEmpty()) {
-      TaskExecution replay = replayingTasks.getFirst();
+      ScheduledTask replay = replayingTasks.getFirst();
       boolean isSaturated = nowNanos - servingStartNanos > flushInterval.get().toNanos();
       if (!hasServingTasks
-          || replayPriority.takeTurn(
-              nowNanos, replay.getTask().getReplay().isSpeculative(), isSaturated)) {
+          || replayPriority.takeTurn(nowNanos, replay.isSpeculative(), isSaturated)) {
         return replay;
       }
     }
@@ -197,7 +196,7 @@ public final class TaskScheduler {
   }
 
   private void runOnAllCores(BooleanSupplier shouldYield) {
-    List<TaskExecution> tasks =
+    List<ScheduledTask> tasks =
         Stream.of(urgentTasks, otherTasks, replayingTasks)
             .flatMap(LinkedHashSet::stream)
             .distinct()
@@ -208,23 +207,23 @@ public final class TaskScheduler {
         .ifPresent(crash -> reportCrash(crash.task(), crash.error()));
   }
 
-  private boolean mustDefer(TaskExecution task) {
+  private boolean mustDefer(ScheduledTask task) {
     return (isDeferringSlowCalls && task.hasSlowCalls())
         || (handovers.isPausingTasks() && task.isServing());
   }
 
   private void resumeDeferredTasks() {
-    deferredTasks.forEach(TaskExecution::scheduleIfRunnable);
+    deferredTasks.forEach(ScheduledTask::scheduleIfRunnable);
     deferredTasks.clear();
   }
 
-  private void continueTask(TaskExecution task, BlockRunner.Outcome outcome) {
+  private void continueTask(ScheduledTask task, StepOutcome outcome) {
     if (!hasCrashed) {
       runOnLoop(task, () -> task.continueOnLoop(outcome));
     }
   }
 
-  private void runOnLoop(TaskExecution task, Runnable steps) {
+  private void runOnLoop(ScheduledTask task, Runnable steps) {
     dequeueTask(task);
     long startNanos = loop.getNanoTime();
     int coreIndex = cores.getRunningTasks().beginTurn(task);
@@ -238,15 +237,15 @@ public final class TaskScheduler {
     task.addExecutionNanos(loop.getNanoTime() - startNanos);
   }
 
-  private void dequeueTask(TaskExecution task) {
+  private void dequeueTask(ScheduledTask task) {
     urgentTasks.remove(task);
     replayingTasks.remove(task);
     otherTasks.remove(task);
   }
 
-  private void reportCrash(TaskExecution task, Throwable error) {
+  private void reportCrash(ScheduledTask task, Throwable error) {
     hasCrashed = true;
-    onError.accept(task.getTask(), error);
+    onError.accept(task, error);
   }
 
   private boolean hasRunnableTasks() {

@@ -32,5 +32,5 @@ public record TaskServices(
     Tracer tracer,
     BooleanSupplier isIsolated,
     Consumer<Channel> onChannelReady,
-    Consumer<TableFlusher.Request> flushRequester,
+    Consumer<FlushRequest> flushRequester,
     Predicate<String> mayBeLoadingTable) {}

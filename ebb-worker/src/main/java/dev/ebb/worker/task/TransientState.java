@@ -1,5 +1,6 @@
 package dev.ebb.worker.task;
 
+import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.metadata.FailedRecord;
 import dev.ebb.runtime.eventtime.IngressStall;
 import java.util.List;
@@ -14,4 +15,13 @@ public record TransientState(
     boolean isHalted,
     long maxQueuedRecords,
     boolean isThrottling,
-    IngressStall stall) {}
+    IngressStall stall,
+    FailoverWait failoverWait) {
+  /**
+   * The wait for producers that a silent owner may have held back.
+   *
+   * @param takeoverTimeMs the task time of the failover, or 0 if there was none
+   * @param endMs until when the wait is prolonged in any case
+   */
+  public record FailoverWait(List<NodeId> failedNodes, long takeoverTimeMs, long endMs) {}
+}

@@ -2,7 +2,6 @@ package dev.ebb.worker.task;
 
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.io.EventLoop;
-import dev.ebb.cluster.metadata.SchemaHistory;
 import dev.ebb.deploy.LoadedPipeline;
 import dev.ebb.runtime.graph.Topology;
 import dev.ebb.runtime.keyed.TaskState;
@@ -33,10 +32,6 @@ public final class WarmUp {
   /** Leaves most of the core to the compiler. */
   private static final int IDLE_TIME_FACTOR = 3;
 
-  /** A recent block of a task, the version that ran it, and what its store's entries refer to. */
-  public record Sample(
-      Block block, int version, List<String> tableNames, Map<String, SchemaHistory> stateSchemas) {}
-
   /** The code of one chain, in one core's instance of the pipeline. */
   private record Code(int chain, int coreIndex) {}
 
@@ -63,7 +58,7 @@ public final class WarmUp {
       BooleanSupplier isCancelled) {
     var warmUp = new WarmUp(services);
     for (Task task : tasks) {
-      Sample sample = task.getSample();
+      BlockSample sample = task.getSample();
       if (sample != null && task.isRunning()) {
         int coreIndex = task.getCoreIndex();
         warmUp.addJob(
@@ -85,11 +80,11 @@ public final class WarmUp {
       TaskServices services,
       TaskId task,
       TaskStore store,
-      Sample sample,
+      BlockSample sample,
       BooleanSupplier isCancelled) {
     var warmUp = new WarmUp(services);
     for (int coreIndex = 0; coreIndex < services.versions().getCoreCount(); coreIndex++) {
-      Topology topology = services.versions().findTopology(sample.version, coreIndex);
+      Topology topology = services.versions().findTopology(sample.version(), coreIndex);
       if (topology != null) {
         warmUp.addJob(task, coreIndex, topology, store, sample, isCancelled);
       }
@@ -106,13 +101,13 @@ public final class WarmUp {
       int coreIndex,
       Topology topology,
       TaskStore store,
-      Sample sample,
+      BlockSample sample,
       BooleanSupplier isCancelled) {
-    var state = new TaskState(store, sample.tableNames, sample.stateSchemas);
+    var state = new TaskState(store, sample.tableNames(), sample.stateSchemas());
     state.enableStackProbe();
     var lookahead = new Lookahead(task, services, topology, state, new CallGuard(Runnable::run));
     jobs.add(
-        new Job(new Code(task.chain(), coreIndex), store, lookahead, sample.block, isCancelled));
+        new Job(new Code(task.chain(), coreIndex), store, lookahead, sample.block(), isCancelled));
     if (jobs.size() == 1) {
       services.loop().schedule(Duration.ZERO, this::runTimeSlice);
     }

@@ -37,6 +37,7 @@ public final class WorkerMetrics {
   private long clientBytes;
   private long throttledBatches;
   private long discardedRecords;
+  private boolean isSaturated;
 
   public WorkerMetrics(EventLoop loop, Network network, Supplier<CpuTime> cpuTime, int coreCount) {
     this.loop = loop;
@@ -88,6 +89,7 @@ public final class WorkerMetrics {
             tasks,
             traces);
     previous = current;
+    isSaturated = report.showsSaturation();
     saturatedNanos = 0;
     joinNanos = 0;
     localRecords = 0;
@@ -99,6 +101,11 @@ public final class WorkerMetrics {
     outputLatenciesMs.reset();
     migrationPausesMs.clear();
     return report;
+  }
+
+  /** Returns whether the latest report shows saturation. */
+  public boolean isSaturated() {
+    return isSaturated;
   }
 
   void addSaturatedNanos(long nanos) {

@@ -22,6 +22,11 @@ public interface TopicService extends OutputReader {
     return ClientObserver.NONE;
   }
 
+  /** Returns whether the worker's inputs have waited for the CPU during most of the last second. */
+  default boolean isSaturated() {
+    return false;
+  }
+
   /** Returns whether the worker is giving up its tasks, and will then exit. */
   boolean isDraining();
 

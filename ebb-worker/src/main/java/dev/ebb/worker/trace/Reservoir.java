@@ -25,8 +25,4 @@ public final class Reservoir<T> {
   public @Nullable T getItem() {
     return item;
   }
-
-  public long getTotalWeight() {
-    return totalWeight;
-  }
 }

@@ -14,12 +14,11 @@ import java.util.concurrent.CompletableFuture;
 /** Collects the producers' batches from successive blocks of a task on another worker. */
 final class SampleCollector implements Receiver<SampleMessage>, Cancellable {
   /**
-   * The cluster's load needs no compiled code if all source tasks together have fewer records in
-   * the first responses. That is about 1,200 a second.
+   * The cluster's load needs no compiled code if all source tasks together get fewer records during
+   * the requests, which take about a second.
    */
-  private static final int MIN_RECORD_COUNT = 360;
+  private static final int MIN_RECORD_COUNT = 1200;
 
-  private static final int MAX_LIGHT_REQUEST_COUNT = 3;
   private static final int MAX_REQUEST_COUNT = 10;
 
   private final WorkerServices worker;
@@ -30,7 +29,7 @@ final class SampleCollector implements Receiver<SampleMessage>, Cancellable {
   private final List<Bytes> batches = new ArrayList<>();
   private final CompletableFuture<List<Bytes>> result = new CompletableFuture<>();
   private long blockNumber = -1;
-  private int recordCount;
+  private long recordCount;
   private int requestCount;
 
   /** {@code onLoadKnown} runs as soon as {@link #isLight} is final. */
@@ -50,7 +49,7 @@ final class SampleCollector implements Receiver<SampleMessage>, Cancellable {
 
   /** Returns whether the cluster has a light load, or the task's owner has failed. */
   boolean isLight() {
-    return (long) recordCount * sourceTaskCount < MIN_RECORD_COUNT;
+    return recordCount * sourceTaskCount < MIN_RECORD_COUNT;
   }
 
   CompletableFuture<List<Bytes>> getBatches() {
@@ -62,15 +61,17 @@ final class SampleCollector implements Receiver<SampleMessage>, Cancellable {
     boolean wasLight = isLight();
     if (message instanceof SampleMessage.Response response
         && response.blockNumber() != blockNumber) {
+      // A response stands for all blocks since the previous one.
+      long blockCount = blockNumber < 0 ? 1 : response.blockNumber() - blockNumber;
       blockNumber = response.blockNumber();
-      recordCount += response.recordCount();
+      recordCount += blockCount * response.recordCount();
       batches.addAll(response.batches());
     }
-    if (requestCount == (isLight() ? MAX_LIGHT_REQUEST_COUNT : MAX_REQUEST_COUNT)) {
+    if (requestCount == MAX_REQUEST_COUNT) {
       onClose(source);
-      return;
+    } else {
+      worker.loop().schedule(worker.control().getFlushInterval(), this::sendRequest);
     }
-    worker.loop().schedule(worker.control().getFlushInterval(), this::sendRequest);
     if (wasLight && !isLight()) {
       onLoadKnown.run();
     }

@@ -6,8 +6,8 @@ import dev.ebb.cluster.io.Connection;
 import dev.ebb.cluster.io.Receiver;
 import dev.ebb.worker.format.Input;
 import dev.ebb.worker.ownership.TaskTable;
+import dev.ebb.worker.task.BlockSample;
 import dev.ebb.worker.task.Task;
-import dev.ebb.worker.task.WarmUp;
 import dev.ebb.worker.topic.SourcePayload;
 import java.util.ArrayList;
 
@@ -18,7 +18,7 @@ record SampleServer(TaskTable table) implements Receiver<SampleMessage> {
   @Override
   public void onMessage(Connection<SampleMessage> connection, SampleMessage message) {
     Task task = message instanceof SampleMessage.Request(TaskId id) ? table.getTask(id) : null;
-    WarmUp.Sample sample = task == null ? null : task.getSample();
+    BlockSample sample = task == null ? null : task.getSample();
     if (sample == null) {
       connection.close();
       return;

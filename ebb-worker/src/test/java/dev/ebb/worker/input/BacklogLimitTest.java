@@ -20,4 +20,17 @@ class BacklogLimitTest {
     limit.recordQueueDelay(/* delayMs= */ 0, /* nowMs= */ 22_000);
     assertThat(limit.isReachedBy(100_000)).isFalse();
   }
+
+  @Test
+  void limitsIngressToAThirdOfTheLatestThroughputAndAlwaysAdmitsOneBatch() {
+    var limit = new BacklogLimit();
+    assertThat(limit.isIngressLimitReachedBy(100_000)).isFalse();
+
+    limit.recordThroughput(/* recordCount= */ 9000, /* executionNanos= */ 30_000_000);
+    assertThat(limit.isIngressLimitReachedBy(2999)).isFalse();
+    assertThat(limit.isIngressLimitReachedBy(3000)).isTrue();
+
+    limit.recordThroughput(/* recordCount= */ 1, /* executionNanos= */ 900_000_000);
+    assertThat(limit.isIngressLimitReachedBy(0)).isFalse();
+  }
 }

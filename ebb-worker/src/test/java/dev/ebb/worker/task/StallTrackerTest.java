@@ -2,12 +2,20 @@ package dev.ebb.worker.task;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ebb.cluster.NodeId;
 import dev.ebb.runtime.eventtime.IngressStall;
 import dev.ebb.runtime.eventtime.IngressStall.Kind;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class StallTrackerTest {
+  private record FixedOwners(boolean haveRejoined, boolean isAnySilent) implements PreviousOwners {
+    @Override
+    public List<NodeId> listUnresponsiveNodes() {
+      return List.of();
+    }
+  }
+
   private final StallTracker tracker = new StallTracker();
 
   @Test
@@ -33,7 +41,8 @@ class StallTrackerTest {
 
   @Test
   void reportsReturnOfFailedOwnerOnce() {
-    tracker.watchPreviousOwners(() -> true);
+    tracker.watchPreviousOwners(
+        new FixedOwners(/* haveRejoined= */ true, /* isAnySilent= */ false));
     tracker.recordStart(/* lastBlockTimeMs= */ 1000, 9000);
     recordTick(tracker, 9000, /* canAdmitBatch= */ true);
     assertThat(tracker.takeStall().resetDelayMs()).isEqualTo(8000);
@@ -59,6 +68,22 @@ class StallTrackerTest {
     assertThat(next.takeStall())
         .isEqualTo(
             new IngressStall(Kind.PAUSE, 59_500, 60_100, 100, List.of(8L), List.of(7L, 9L), 0));
+  }
+
+  @Test
+  void passesWaitForSilentOwnerToTheNextOwner() {
+    tracker.watchPreviousOwners(
+        new FixedOwners(/* haveRejoined= */ false, /* isAnySilent= */ true));
+    tracker.recordStart(/* lastBlockTimeMs= */ 1000, 9000);
+    var next = new StallTracker();
+    next.recordMigration(tracker.createHandover(9000), /* lastBlockTimeMs= */ 9000);
+    next.continueFailoverWait(tracker.describeFailoverWait());
+    next.watchPreviousOwners(new FixedOwners(/* haveRejoined= */ false, /* isAnySilent= */ true));
+
+    next.recordIdleTime(21_000);
+    next.recordSilentOwners();
+    assertThat(next.takeStall().delayedProducerIds())
+        .containsExactly(IngressStall.UNKNOWN_PRODUCER_ID);
   }
 
   private static void recordTick(StallTracker target, long timeMs, boolean canAdmitBatch) {

@@ -4,7 +4,7 @@ import java.util.HashMap;
 import java.util.Map;
 import org.apache.kafka.clients.CommonClientConfigs;
 
-/** The client settings that docs/clients.md recommends. */
+/** The client settings that docs/reference/clients.md recommends. */
 final class ClientConfig {
   static final int REQUEST_TIMEOUT_MS = 3000;
 

@@ -30,6 +30,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -242,9 +243,22 @@ public final class SimulatedCluster {
 
   /** Runs until {@code condition} holds or {@code timeout} ends, and returns whether it holds. */
   public boolean tryWaitUntil(BooleanSupplier condition, Duration timeout) {
-    Duration deadline = getUnblockedTime().plus(timeout);
+    return tryWaitUntil(condition, timeout, this::getUnblockedTime);
+  }
+
+  /**
+   * Like {@link #tryWaitUntil}, but slow calls count towards {@code timeout}. While input arrives,
+   * some worker may be in one at all times.
+   */
+  public boolean tryWaitUnderLoad(BooleanSupplier condition, Duration timeout) {
+    return tryWaitUntil(condition, timeout, simulation::getElapsedTime);
+  }
+
+  private boolean tryWaitUntil(
+      BooleanSupplier condition, Duration timeout, Supplier<Duration> clock) {
+    Duration deadline = clock.get().plus(timeout);
     while (!condition.getAsBoolean()) {
-      if (getUnblockedTime().compareTo(deadline) > 0) {
+      if (clock.get().compareTo(deadline) > 0) {
         return false;
       }
       simulation.runFor(POLL_INTERVAL);

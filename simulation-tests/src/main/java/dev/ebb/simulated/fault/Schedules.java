@@ -131,7 +131,7 @@ public final class Schedules {
   private void loseMetadata() {
     faults.repairAll();
     // With two damaged log disks, a recovery could not prove that it is complete.
-    if (!cluster.tryWaitUntil(() -> !damage.affectsLog(), Duration.ofSeconds(30))) {
+    if (!cluster.tryWaitUnderLoad(() -> !damage.affectsLog(), Duration.ofSeconds(30))) {
       return;
     }
     SimulatedObjectStore store = simulation.getObjectStore();
@@ -178,7 +178,7 @@ public final class Schedules {
 
   private void interruptMigration() {
     MigrationStep step = chooser.chooseElement(List.of(MigrationStep.values()));
-    cluster.tryWaitUntil(
+    cluster.tryWaitUnderLoad(
         () -> cluster.findStatus().filter(ClusterStatus::isReady).isPresent(),
         Duration.ofSeconds(5));
     // Blocks that wait for their state are interrupted.

@@ -1,5 +1,6 @@
 package dev.ebb.simulated.cluster;
 
+import static dev.ebb.worker.WorkerEnvironment.MAX_CHECKPOINT_INTERVAL;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ebb.coordinator.ClusterStatus;
@@ -21,10 +22,7 @@ class HealthTest {
   private final HashChainWorkload workload = new HashChainWorkload();
   private final SimulatedCluster cluster =
       new SimulatedCluster(
-          simulation,
-          new ClusterConfig(3, true, 4, 4, true, 1 << 20)
-              .withCheckpointInterval(Duration.ofSeconds(10)),
-          workload.createPipeline());
+          simulation, new ClusterConfig(3, true, 4, 4, true, 1 << 20), workload.createPipeline());
 
   @BeforeEach
   void startCluster() {
@@ -48,7 +46,10 @@ class HealthTest {
     var _ = new SimulatedClient(cluster, workload);
     simulation.getObjectStore().setAvailable(false);
     simulation.runFor(Duration.ofSeconds(20));
+    assertThat(getHealth().reason()).contains("waits for the object store");
 
+    // A worker may upload nothing before its next checkpoint.
+    simulation.runFor(MAX_CHECKPOINT_INTERVAL.minusSeconds(10));
     assertThat(cluster.findStatus().orElseThrow().waits())
         .anyMatch(
             wait -> wait.matches("node-\\d+ waits for the object store.*upload has failed.*"));

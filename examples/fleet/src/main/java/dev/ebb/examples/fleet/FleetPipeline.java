@@ -16,7 +16,10 @@ import dev.ebb.examples.fleet.telemetry.Telemetry;
 import java.time.Duration;
 import java.util.List;
 
-/** Turns truck telemetry into alerts and per-minute rollups. See {@code docs/fleet-pipeline.md}. */
+/**
+ * Turns truck telemetry into alerts and per-minute rollups. See {@code
+ * docs/reference/fleet-pipeline.md}.
+ */
 public final class FleetPipeline implements PipelineDefinition {
   /** With {@link RollupStage#EMIT_DELAY_MS}, leaves half of a row's one second to the engine. */
   private static final Duration COMBINE_DELAY = Duration.ofMillis(250);

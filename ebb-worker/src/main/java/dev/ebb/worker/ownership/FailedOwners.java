@@ -1,0 +1,75 @@
+package dev.ebb.worker.ownership;
+
+import dev.ebb.cluster.Incarnation;
+import dev.ebb.cluster.NodeId;
+import dev.ebb.cluster.control.EchoProbe;
+import dev.ebb.cluster.metadata.Member;
+import dev.ebb.worker.task.PreviousOwners;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+
+/** The writers of the log from which a task has recovered. */
+final class FailedOwners implements PreviousOwners {
+  /** A later close may be a timeout, or a report that the host is unreachable. */
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
+
+  private final WorkerServices worker;
+  private final List<NodeId> nodes;
+  private final Set<NodeId> probedNodes = new HashSet<>();
+
+  /** The nodes whose processes have ended on running hosts, which reset their connections. */
+  private final Set<NodeId> refusingNodes = new HashSet<>();
+
+  FailedOwners(WorkerServices worker, List<NodeId> nodes) {
+    this.worker = worker;
+    this.nodes = nodes;
+  }
+
+  @Override
+  public boolean haveRejoined() {
+    return nodes.stream()
+        .map(worker.control()::getMember)
+        .allMatch(member -> member != null && member.status() != Member.Status.FENCED);
+  }
+
+  @Override
+  public boolean isAnySilent() {
+    List<NodeId> unresponsiveNodes = listUnresponsiveNodes();
+    for (NodeId node : unresponsiveNodes) {
+      if (probedNodes.add(node)) {
+        probeNode(Objects.requireNonNull(worker.control().getMember(node)));
+      }
+    }
+    return !unresponsiveNodes.isEmpty();
+  }
+
+  @Override
+  public List<NodeId> listUnresponsiveNodes() {
+    return nodes.stream().filter(node -> isFenced(node) && !refusingNodes.contains(node)).toList();
+  }
+
+  private boolean isFenced(NodeId node) {
+    Member member = worker.control().getMember(node);
+    return member != null && member.status() == Member.Status.FENCED;
+  }
+
+  private void probeNode(Member member) {
+    var listener =
+        new EchoProbe.Listener() {
+          // A node that answers may still be cut off from its clients.
+          @Override
+          public void onAnswer(Incarnation responder) {}
+
+          @Override
+          public void onClose() {
+            refusingNodes.add(member.getNodeId());
+          }
+        };
+    EchoProbe probe =
+        EchoProbe.start(worker.loop(), worker.network(), member.descriptor().address(), listener);
+    worker.loop().schedule(PROBE_TIMEOUT, probe::cancel);
+  }
+}
