@@ -1,5 +1,6 @@
 package dev.ebb.cli;
 
+import dev.ebb.api.compat.FeatureLevel;
 import dev.ebb.cli.admin.AcceptLossCommand;
 import dev.ebb.cli.admin.CoordinatorsCommand;
 import dev.ebb.cli.admin.DeployCommand;
@@ -84,6 +85,7 @@ public final class Main {
     // A restarted node may have a new address. The JVM would keep the old one for 30 s.
     Security.setProperty("networkaddress.cache.ttl", "1");
     Security.setProperty("networkaddress.cache.negative.ttl", "1");
+    FeatureLevel.resetToFirst();
     System.exit(runCommand(List.of(arguments)));
   }
 

@@ -6,8 +6,9 @@ import java.util.concurrent.atomic.AtomicReference;
 
 /**
  * The {@link Revision} whose formats and behavior this process uses, so that nodes of an earlier
- * release understand it. A process starts at {@link #FIRST}, and follows the highest level that it
- * has read. So it has the cluster's level before it handles data that needs that level. See
+ * release understand it. A node or command starts at {@link #FIRST}, and follows the highest level
+ * that it has read. So it has the cluster's level before it handles data that needs that level. Any
+ * other program, such as a pipeline's test, has the level of a new cluster. See
  * journal/decisions/rolling-upgrades.md.
  */
 public final class FeatureLevel {
@@ -18,9 +19,14 @@ public final class FeatureLevel {
   public static final List<Revision> SUPPORTED =
       Arrays.stream(Revision.values()).filter(revision -> !revision.isBefore(FIRST)).toList();
 
-  private static final AtomicReference<Revision> ACTIVE = new AtomicReference<>(FIRST);
+  private static final AtomicReference<Revision> ACTIVE = new AtomicReference<>(Revision.LATEST);
 
   private FeatureLevel() {}
+
+  /** Lowers the level to {@link #FIRST}. A process calls this before it contacts a cluster. */
+  public static void resetToFirst() {
+    ACTIVE.set(FIRST);
+  }
 
   public static Revision getActive() {
     return ACTIVE.get();

@@ -19,10 +19,13 @@ public enum Revision {
   /** The third release. */
   V3(3),
 
-  V4(4);
+  /** Release 0.4.0. */
+  V4(4),
+
+  V5(5);
 
   /** The highest {@link FeatureLevel} of this release. */
-  public static final Revision LATEST = V4;
+  public static final Revision LATEST = V5;
 
   private static final ScopedValue<Revision> CURRENT = ScopedValue.newInstance();
 
@@ -48,7 +51,7 @@ public enum Revision {
     return since == null || !isBefore(since.value());
   }
 
-  boolean isBefore(Revision other) {
+  public boolean isBefore(Revision other) {
     return number < other.number;
   }
 
