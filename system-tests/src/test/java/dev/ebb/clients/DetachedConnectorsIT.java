@@ -160,9 +160,14 @@ class DetachedConnectorsIT {
 
   private void verifyNoPassword(String commandOutput) throws Exception {
     String url = ebb.getUrlOption().replace("--url=", "");
-    String metrics = contentOf(URI.create(url + "/metrics").toURL());
-    assertThat(metrics)
-        .contains("ebb_connector_up{connector=\"counted-to-out\",topic=\"counted\"} 1");
+    String metrics =
+        await()
+            .atMost(Program.TIMEOUT)
+            .until(
+                () -> contentOf(URI.create(url + "/metrics").toURL()),
+                text ->
+                    text.contains(
+                        "ebb_connector_up{connector=\"counted-to-out\",topic=\"counted\"} 1"));
     assertThat(commandOutput + metrics + contentOf(URI.create(url + "/overview").toURL()))
         .doesNotContain(KafkaBroker.PASSWORD);
     ebb.stopProcesses();

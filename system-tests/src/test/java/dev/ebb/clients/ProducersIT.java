@@ -40,9 +40,6 @@ import tools.jackson.databind.json.JsonMapper;
 class ProducersIT {
   private static final int KEY_COUNT = 10;
 
-  /** Twice the documented delay until workers apply a topic setting. */
-  private static final Duration SETTINGS_PROPAGATION_DELAY = Duration.ofSeconds(4);
-
   @TempDir private static Path directory;
   private static LocalCluster cluster;
 
@@ -92,13 +89,12 @@ class ProducersIT {
       kafkaJs.writeLine("a\tkeyless-sibling-a\tb\tkeyless-sibling-b\t\tkeyless-rejected");
       assertThat(kafkaJs.awaitExit(1).readErrors()).contains("POLICY_VIOLATION");
     }
-    configureInputTopic("--at-least-once");
-    try (Program kafkaJs = startKafkaJs()) {
-      kafkaJs.writeLine("\t" + createValue("keyless"));
-      kafkaJs.awaitExit(0);
-    } finally {
-      configureInputTopic("--no-at-least-once");
-    }
+    runEbb("topics telemetry --at-least-once");
+    // The workers apply a setting after the command has ended. A rejected send stores nothing.
+    String value = createValue("keyless");
+    await().atMost(Program.TIMEOUT).until(() -> isKeylessRecordAccepted(value));
+    runEbb("topics telemetry --no-at-least-once");
+    await().atMost(Program.TIMEOUT).until(() -> !isKeylessRecordAccepted("probe"));
     verifyStored("keyless");
   }
 
@@ -227,9 +223,15 @@ class ProducersIT {
     }
   }
 
-  private static void configureInputTopic(String option) throws InterruptedException {
-    runEbb("topics telemetry " + option);
-    Thread.sleep(SETTINGS_PROPAGATION_DELAY);
+  private static boolean isKeylessRecordAccepted(String value) throws Exception {
+    try (Program kafkaJs = startKafkaJs()) {
+      kafkaJs.writeLine("\t" + value);
+      if (kafkaJs.awaitExitCode() == 0) {
+        return true;
+      }
+      assertThat(kafkaJs.readErrors()).contains("POLICY_VIOLATION");
+      return false;
+    }
   }
 
   private static void scaleTo(int workerCount) throws InterruptedException {

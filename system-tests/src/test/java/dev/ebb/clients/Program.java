@@ -53,10 +53,14 @@ final class Program implements AutoCloseable {
 
   /** Closes the input, and waits for the exit. */
   Program awaitExit(int expectedCode) throws InterruptedException {
+    assertThat(awaitExitCode()).as(this::toString).isEqualTo(expectedCode);
+    return this;
+  }
+
+  int awaitExitCode() throws InterruptedException {
     input.close();
     assertThat(process.waitFor(TIMEOUT)).as(this::toString).isTrue();
-    assertThat(process.exitValue()).as(this::toString).isEqualTo(expectedCode);
-    return this;
+    return process.exitValue();
   }
 
   /** Sends SIGTERM, and waits for the exit. */

@@ -46,8 +46,13 @@ class CoordinatorsIT {
 
     startNode(4, "coordinator", 1, 4);
     awaitProcess(4);
-    assertThat(ebb.runEbb("coordinators", "replace", "1", "4", ebb.getUrlOption()))
-        .containsPattern("4 +leader");
+    ebb.runEbb("coordinators", "replace", "1", "4", ebb.getUrlOption());
+    await()
+        .atMost(EbbProcesses.TIMEOUT)
+        .untilAsserted(
+            () ->
+                assertThat(ebb.runEbb("coordinators", ebb.getUrlOption()))
+                    .containsPattern("4 +leader"));
     killProcesses(awaitProcess(1), awaitProcess(2));
     startNode(2, "worker", 1);
     ebb.sendKeyedLines(KEY_COUNT, "second");

@@ -14,6 +14,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
@@ -94,6 +95,11 @@ class FailingRecordIT {
             new StringSerializer());
   }
 
+  @BeforeEach
+  void waitUntilSettled() {
+    SettledCluster.waitUntilSettled(ebb::fetchStatus, 2);
+  }
+
   @AfterAll
   void stopCluster() {
     ebb.stopProcesses();
@@ -118,7 +124,7 @@ class FailingRecordIT {
     "link, OutOfMemoryError"
   })
   void stopsOneTaskUntilItsRecordIsSkipped(String command, String reason) throws Exception {
-    List<String> coordinatorPids = ebb.fetchStatus().findValuesAsString("pid");
+    List<Long> coordinatorPids = fetchCoordinatorPids();
     sendFailingCommand(command);
 
     await()
@@ -142,7 +148,7 @@ class FailingRecordIT {
     ebb.runEbb("skip", wait.split(" ", 2)[0], ebb.getUrlOption());
     sendCompletingCommand("next");
     verifyOutputs();
-    assertThat(ebb.fetchStatus().findValuesAsString("pid")).isEqualTo(coordinatorPids);
+    assertThat(fetchCoordinatorPids()).hasSize(3).isEqualTo(coordinatorPids);
   }
 
   @Test
@@ -159,6 +165,16 @@ class FailingRecordIT {
     sendFailingCommand("recurse");
     sendCompletingCommand("next");
     verifyOutputs();
+  }
+
+  /** Omits the further worker that replaces one whose restart takes too long. */
+  private List<Long> fetchCoordinatorPids() throws IOException {
+    return ebb.fetchStatus()
+        .get("nodes")
+        .valueStream()
+        .filter(node -> node.at("/roles/0").asString().equals("coordinator"))
+        .map(node -> node.get("pid").asLong())
+        .toList();
   }
 
   private void sendCompletingCommand(String command) {

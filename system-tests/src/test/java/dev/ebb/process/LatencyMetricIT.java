@@ -13,6 +13,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -22,6 +23,7 @@ import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
@@ -44,6 +46,12 @@ class LatencyMetricIT {
         "--shards=" + PARTITION_COUNT);
   }
 
+  @BeforeEach
+  void waitUntilSettled() {
+    SettledCluster.waitUntilSettled(ebb::fetchStatus, 2);
+    waitUntilNoLatencyIsReported();
+  }
+
   @AfterAll
   static void stopCluster() {
     ebb.stopProcesses();
@@ -54,13 +62,14 @@ class LatencyMetricIT {
     var reportedMs = new ArrayList<Long>();
     long maxLatencyMs = 0;
     try (var client = new RoundTripClient()) {
-      for (int round = 0; round < 40; round++) {
+      for (int round = 0; round < 40 || reportedMs.isEmpty(); round++) {
         maxLatencyMs = Math.max(maxLatencyMs, client.measureRoundMs());
         JsonNode latency = ebb.fetchStatus().path("latency_p99_ms");
         if (latency.isNumber()) {
           reportedMs.add(latency.asLong());
         }
       }
+      maxLatencyMs = Math.max(maxLatencyMs, client.measureRemainingMs());
     }
 
     // The tolerance is the width of a histogram's bucket.
@@ -71,10 +80,9 @@ class LatencyMetricIT {
   void isNullWithoutOutputsAndDuringAReplay() throws IOException {
     try (var client = new RoundTripClient()) {
       client.measureRoundMs();
+      client.measureRemainingMs();
     }
-    await()
-        .atMost(EbbProcesses.TIMEOUT)
-        .until(() -> ebb.fetchStatus().path("latency_p99_ms").isNull());
+    waitUntilNoLatencyIsReported();
     long pid =
         ebb.fetchStatus()
             .path("nodes")
@@ -98,6 +106,14 @@ class LatencyMetricIT {
             });
   }
 
+  /** A single null can precede the report of the last outputs. */
+  private static void waitUntilNoLatencyIsReported() {
+    await()
+        .atMost(EbbProcesses.TIMEOUT)
+        .during(OBSERVATION_TIME)
+        .until(() -> ebb.fetchStatus().path("latency_p99_ms").isNull());
+  }
+
   /** Sends records continuously, to partitions that do not depend on their keys. */
   private static final class RoundTripClient implements AutoCloseable {
     private static final int ROUND_RECORD_COUNT = 250;
@@ -109,6 +125,7 @@ class LatencyMetricIT {
     private final KafkaConsumer<String, String> consumer =
         new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer());
     private final ScheduledExecutorService sender = Executors.newSingleThreadScheduledExecutor();
+    private final AtomicInteger pendingCount = new AtomicInteger();
 
     RoundTripClient() {
       consumer.assign(
@@ -121,8 +138,18 @@ class LatencyMetricIT {
 
     /** Receives the next outputs, and returns their highest latency. */
     long measureRoundMs() {
+      return measureOutputsMs(ROUND_RECORD_COUNT);
+    }
+
+    /** Stops sending, receives all further outputs, and returns their highest latency. */
+    long measureRemainingMs() {
+      sender.close();
+      return measureOutputsMs(pendingCount.get());
+    }
+
+    private long measureOutputsMs(int minOutputCount) {
       var latenciesMs = new ArrayList<Long>();
-      while (latenciesMs.size() < ROUND_RECORD_COUNT) {
+      while (latenciesMs.size() < minOutputCount) {
         ConsumerRecords<String, String> records = consumer.poll(EbbProcesses.TIMEOUT);
         assertThat(records).isNotEmpty();
         records.forEach(
@@ -130,7 +157,8 @@ class LatencyMetricIT {
                 latenciesMs.add(
                     System.currentTimeMillis() - Long.parseLong(record.value().split(" ", -1)[1])));
       }
-      return Collections.max(latenciesMs);
+      pendingCount.addAndGet(-latenciesMs.size());
+      return latenciesMs.stream().max(Long::compare).orElse(0L);
     }
 
     @Override
@@ -141,6 +169,7 @@ class LatencyMetricIT {
     }
 
     private void sendRecord() {
+      pendingCount.incrementAndGet();
       var random = ThreadLocalRandom.current();
       String line = random.nextInt(1000) + " " + System.currentTimeMillis();
       var _ =

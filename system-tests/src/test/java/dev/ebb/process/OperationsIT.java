@@ -10,6 +10,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.api.io.TempDir;
@@ -41,6 +42,15 @@ class OperationsIT {
     cluster.waitForText(1, "/status", "\"is_ready\":true");
   }
 
+  /** The planner is otherwise free to add a fourth worker at any time. */
+  @BeforeEach
+  void settleOnThreeWorkers() throws Exception {
+    cluster.runCommand("bin/ebb", "scale", "3", "--url=" + cluster.getUrl(1));
+    SettledCluster.waitUntilSettled(
+        () -> JsonMapper.shared().readTree(cluster.fetchText(findLeader(), "/status")), 3);
+    cluster.waitForText(1, "/overview", "pipeline_name");
+  }
+
   @AfterAll
   static void stopCluster() throws IOException {
     cluster.close();
@@ -61,25 +71,18 @@ class OperationsIT {
             "--rate=1000",
             "--warm-up=2s",
             "--duration=35s");
-    int leader = findLeader();
-    String url = "--url=" + cluster.getUrl(leader);
-    cluster.waitForText(leader, "/metrics", "ebb_workers 3.0");
-    await()
-        .atMost(EbbProcesses.TIMEOUT)
-        .untilAsserted(
-            () ->
-                assertThat(cluster.fetchText(leader, "/metrics"))
-                    .containsPattern("ebb_network_bytes_total\\{protocol=\"handoff\"} [1-9]")
-                    .containsPattern(
-                        "ebb_cross_zone_bytes_total\\{protocol=\"log-append\"} [1-9]"));
+    String url = "--url=" + cluster.getUrl(1);
+    waitForLeaderMetric("ebb_network_bytes_total\\{protocol=\"handoff\"} [1-9]");
+    waitForLeaderMetric("ebb_cross_zone_bytes_total\\{protocol=\"log-append\"} [1-9]");
     assertThat(cluster.runCommand("bin/ebb", "status", url)).contains("of them between zones");
 
     assertThat(cluster.runCommand("bin/ebb", "drain", "2", url)).contains("node-2 is drained");
     assertThat(cluster.fetchText(2, "/ready")).isEqualTo("the node is draining\n");
     assertThat(cluster.fetchText(2, "/health")).isEqualTo("alive\n");
-    cluster.waitForText(leader, "/metrics", "ebb_node_tasks{node=\"4\"}");
+    waitForLeaderMetric("ebb_node_tasks\\{node=\"[4-9]\"}");
     cluster.runCommand("bin/ebb", "drain", "2", "--cancel", url);
 
+    int leader = findLeader();
     cluster.stopCoordinator(leader);
     assertThat(directory.resolve("node-" + leader + ".log"))
         .content()
@@ -87,7 +90,7 @@ class OperationsIT {
         .doesNotContain("Stopping without");
     cluster.startCoordinator(leader, "empty");
     cluster.waitForText(leader, "/ready", "ready\n");
-    cluster.waitForText(findLeader(), "/metrics", "ebb_workers 3.0");
+    waitForLeaderMetric("ebb_workers 3.0");
 
     assertThat(ReleasedCluster.awaitOutput(benchmark, outputFile)).contains("verdict: CORRECT");
   }
@@ -140,10 +143,11 @@ class OperationsIT {
 
   @Test
   void explainsThePlanByStageNames() throws Exception {
-    int leader = findLeader();
-    cluster.waitForText(leader, "/status", "at the target load of");
+    String url = "--url=" + cluster.getUrl(1);
+    cluster.runCommand("bin/ebb", "scale", "auto", url);
+    cluster.waitForText(findLeader(), "/status", "at the target load of");
 
-    assertThat(cluster.runCommand("bin/ebb", "plan", "--url=" + cluster.getUrl(leader)))
+    assertThat(cluster.runCommand("bin/ebb", "plan", url))
         .containsPattern("ns per record in \\S*parse\\+\\S*enrich")
         .doesNotContainPattern("chain \\d");
   }
@@ -204,6 +208,13 @@ class OperationsIT {
     return JsonMapper.shared()
         .readTree(
             cluster.fetchText(id, "/history?start_ms=" + (nowMs - 3_600_000) + "&end_ms=" + nowMs));
+  }
+
+  private static void waitForLeaderMetric(String pattern) {
+    await()
+        .atMost(EbbProcesses.TIMEOUT)
+        .untilAsserted(
+            () -> assertThat(cluster.fetchText(findLeader(), "/metrics")).containsPattern(pattern));
   }
 
   private static int findLeader() throws InterruptedException {

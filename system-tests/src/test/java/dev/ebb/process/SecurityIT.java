@@ -38,6 +38,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
@@ -109,7 +110,7 @@ class SecurityIT {
       for (Path log : files.filter(file -> file.toString().endsWith(".log")).toList()) {
         text.append(Files.readString(log, StandardCharsets.ISO_8859_1));
       }
-      assertThat(text).contains("Refusing");
+      assertThat(text).contains("Refusing", "--coordinators=");
       for (String file :
           List.of("node/secret", "admin/token", "producer/token", "consumer/token")) {
         assertThat(text).doesNotContain(Secrets.readSecret(credentials.resolve(file)));
@@ -292,27 +293,31 @@ class SecurityIT {
     String position =
         "{\"truck\":1234567,\"seq\":1,\"ts\":1,\"lat\":0,\"lon\":0,\"speed\":0,\"waypoint\":0}";
     try (var producer =
-        new KafkaProducer<>(
-            readSettings(credentials, "producer"),
-            new StringSerializer(),
-            new StringSerializer())) {
+            new KafkaProducer<>(
+                readSettings(credentials, "producer"),
+                new StringSerializer(),
+                new StringSerializer());
+        var sender = Executors.newSingleThreadScheduledExecutor()) {
+      var _ =
+          sender.scheduleWithFixedDelay(
+              () -> producer.send(new ProducerRecord<>("telemetry", "1234567", position)),
+              0,
+              100,
+              TimeUnit.MILLISECONDS);
       await()
           .atMost(TIMEOUT)
-          .untilAsserted(
+          .until(
               () -> {
-                producer.send(new ProducerRecord<>("telemetry", "1234567", position)).get();
-                assertThat(sendHttp("admin", "/status", null).body())
-                    .contains("\"key\":\"1234567\"");
+                // An AssertionError ends this wait, so no leak can pass.
+                String status = sendHttp("monitor", "/status", null).body();
+                String overview = sendHttp("monitor", "/overview", null).body();
+                String metrics = sendHttp("admin", "/metrics", null).body();
+                assertThat(status + overview + metrics).doesNotContain("\"1234567\"");
+                return status.contains("\"key\":null")
+                    && metrics.contains("ebb_hottest_key_cores")
+                    && sendHttp("admin", "/status", null).body().contains("\"key\":\"1234567\"");
               });
     }
-
-    assertThat(sendHttp("monitor", "/status", null).body())
-        .contains("\"key\":null")
-        .doesNotContain("\"1234567\"");
-    assertThat(sendHttp("monitor", "/overview", null).body()).doesNotContain("\"1234567\"");
-    assertThat(sendHttp("admin", "/metrics", null).body())
-        .contains("ebb_hottest_key_cores")
-        .doesNotContain("\"1234567\"");
   }
 
   @Test
@@ -437,10 +442,17 @@ class SecurityIT {
   }
 
   private static Stream<String> listNodeArguments() {
-    return ProcessHandle.current()
-        .descendants()
-        .flatMap(process -> process.info().arguments().stream())
-        .flatMap(Arrays::stream);
+    return ProcessHandle.current().descendants().flatMap(SecurityIT::readArguments);
+  }
+
+  /** {@link ProcessHandle.Info} has no arguments if the command line exceeds 4,096 bytes. */
+  private static Stream<String> readArguments(ProcessHandle process) {
+    try {
+      return Arrays.stream(
+          Files.readString(Path.of("/proc/" + process.pid(), "cmdline")).split("\0"));
+    } catch (IOException e) {
+      return Stream.empty(); // The process has ended.
+    }
   }
 
   private static Address findAddress(String optionPrefix) {

@@ -25,6 +25,9 @@ import tools.jackson.databind.JsonNode;
 class TracingIT {
   private static final long WINDOW_MS = 10_000;
 
+  /** A worker reports a latency once a second, and after the consumer's next fetch. */
+  private static final long REPORT_DELAY_MS = 2000;
+
   @TempDir private static Path directory;
   private static EbbProcesses ebb;
   private static KafkaProducer<String, String> producer;
@@ -76,18 +79,23 @@ class TracingIT {
     assertThat(window.path("cause").asString()).isEqualTo("slow_consumer");
   }
 
-  /** Sends one line at a time, and returns the first late window that lies mostly in that time. */
+  /**
+   * Sends one line at a time, and returns the first late window that begins after the first line's
+   * output. An earlier one can have the delay of a cold JVM or of another test.
+   */
   private static JsonNode runUntilLateWindow(Duration stageSleep, Duration consumerPause)
       throws Exception {
     long startTimeMs = System.currentTimeMillis();
+    long firstOutputTimeMs = Long.MAX_VALUE;
     for (int key = 0;
         System.currentTimeMillis() - startTimeMs < EbbProcesses.TIMEOUT.toMillis();
         key++) {
       producer.send(new ProducerRecord<>("lines", key + " " + stageSleep.toMillis())).get();
       Thread.sleep(consumerPause);
       assertThat(consumer.poll(EbbProcesses.TIMEOUT)).hasSize(1);
+      firstOutputTimeMs = Math.min(firstOutputTimeMs, System.currentTimeMillis());
       for (JsonNode window : ebb.fetchStatus().path("late_windows")) {
-        if (window.path("end_time_ms").asLong() > startTimeMs + WINDOW_MS * 3 / 4) {
+        if (window.path("end_time_ms").asLong() - WINDOW_MS > firstOutputTimeMs + REPORT_DELAY_MS) {
           return window;
         }
       }

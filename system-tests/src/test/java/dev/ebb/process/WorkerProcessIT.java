@@ -100,10 +100,15 @@ class WorkerProcessIT {
     ProcessHandle firstWorker = getProcess(first, "worker_pid");
     firstWorker.destroyForcibly();
     firstWorker.onExit().join();
-    JsonNode second = awaitReadyNode();
+    // The status can be ready with the killed worker until the leader notices.
+    JsonNode second =
+        await()
+            .atMost(EbbProcesses.TIMEOUT)
+            .until(
+                this::awaitReadyNode,
+                node -> node.path("worker_pid").asLong(firstWorker.pid()) != firstWorker.pid());
 
     assertThat(second.get("pid")).isEqualTo(first.get("pid"));
-    assertThat(second.get("worker_pid")).isNotEqualTo(first.get("worker_pid"));
     assertThat(fetchPath("/metrics").body()).contains("ebb_worker_process_heap_bytes");
 
     ProcessHandle secondWorker = getProcess(second, "worker_pid");

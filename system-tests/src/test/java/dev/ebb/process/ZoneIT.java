@@ -13,7 +13,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import tools.jackson.databind.JsonNode;
 
 class ZoneIT {
   /** By node id. The east has three neighbors on the ring, and both nodes that are only workers. */
@@ -36,11 +35,15 @@ class ZoneIT {
     startNodes(isPreemption);
     ebb.sendKeyedLines(KEY_COUNT, "first");
 
-    for (JsonNode node : ebb.fetchStatus().get("nodes")) {
-      if (ZONES.get(node.get("id").asInt() - 1).equals("east")) {
-        ProcessHandle.of(node.get("pid").asLong()).orElseThrow().destroyForcibly();
-      }
-    }
+    List<ProcessHandle> eastProcesses =
+        ebb.fetchStatus()
+            .get("nodes")
+            .valueStream()
+            .filter(node -> ZONES.get(node.get("id").asInt() - 1).equals("east"))
+            .map(node -> ProcessHandle.of(node.get("pid").asLong()).orElseThrow())
+            .toList();
+    assertThat(eastProcesses).hasSize(3);
+    eastProcesses.forEach(ProcessHandle::destroyForcibly);
     ebb.sendKeyedLines(KEY_COUNT, "second");
 
     List<String> expectedLines =
