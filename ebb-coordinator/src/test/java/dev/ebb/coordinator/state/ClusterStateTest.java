@@ -6,6 +6,7 @@ import static dev.ebb.coordinator.Fixtures.createDescriptor;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.Address;
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.NodeId;
@@ -291,7 +292,7 @@ class ClusterStateTest {
 
   @Test
   void changesTheFeatureLevelOnlyToOneThatAllNodesSupport() {
-    int level = state.getFeatureLevel();
+    int level = Revision.LATEST.getNumber();
     assertAccepted(new Command.RaiseFeatureLevel(level));
     assertThat(state.apply(new Command.RaiseFeatureLevel(level + 1)).toString())
         .contains(C.node().toString(), "do not support");
