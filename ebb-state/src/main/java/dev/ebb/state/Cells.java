@@ -1,5 +1,7 @@
 package dev.ebb.state;
 
+import java.util.Objects;
+
 /**
  * The format of a row: a sequence of cells, each a header of two bytes and the content. The header
  * has the column's low 8 bits, then its ninth bit above the 7 bits of the content's length.
@@ -14,8 +16,14 @@ public final class Cells {
 
   private Cells() {}
 
-  /** Returns the header as a little-endian number. */
+  /**
+   * Returns the header as a little-endian number.
+   *
+   * @throws IndexOutOfBoundsException if {@code column} or {@code contentLength} exceeds its bits
+   */
   public static int createHeader(int column, int contentLength) {
+    Objects.checkIndex(column, MAX_COLUMN + 1);
+    Objects.checkIndex(contentLength, MAX_CONTENT_BYTES + 1);
     return (column & 0xFF) | (column & 0x100) << 7 | contentLength << Byte.SIZE;
   }
 

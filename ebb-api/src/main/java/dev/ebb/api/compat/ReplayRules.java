@@ -93,6 +93,9 @@ public enum ReplayRules {
   /** A record is merged into each of its sliding windows, and not into one pane. */
   UNSHARED_WINDOWS(Revision.V3),
 
+  /** A value whose table number is above 511 reads the cached cell of that number modulo 512. */
+  ALIASED_COLUMNS(Revision.V4, Revision.V4),
+
   // Timers
 
   /** Overdue timers do not fire between batches. */

@@ -4,6 +4,7 @@ import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.state.format.KeyHash;
+import java.util.Objects;
 
 /**
  * The stored form of a deadline. It starts each entry of an expiring table, where the store finds
@@ -28,12 +29,13 @@ final class Deadlines {
   }
 
   static void appendDeadline(long deadlineMs, Encoder target) {
-    target.writeLong(deadlineMs);
+    target.writeLong(Objects.checkIndex(deadlineMs, NEVER + 1));
     target.truncate(target.getSize() - (Long.BYTES - BYTES));
   }
 
   /** Replaces the deadline at the start of {@code entry}. */
   static void setDeadline(Encoder entry, long deadlineMs) {
+    Objects.checkIndex(deadlineMs, NEVER + 1);
     for (int index = 0; index < BYTES; index++) {
       entry.getArray()[index] = (byte) (deadlineMs >>> (index * Byte.SIZE));
     }

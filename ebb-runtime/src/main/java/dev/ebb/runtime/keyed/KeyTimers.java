@@ -6,6 +6,7 @@ import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -182,7 +183,8 @@ public final class KeyTimers {
   }
 
   private void encodeFields(Encoder encoder) {
-    encoder.writeVarLong((long) pagedCount << COUNT_BITS | timerCount);
+    encoder.writeVarLong(
+        (long) pagedCount << COUNT_BITS | Objects.checkIndex(timerCount, 1 << COUNT_BITS));
     if (!isModified) {
       encoder.writeRaw(body.array(), body.offset(), body.length());
       return;

@@ -2,8 +2,10 @@ package dev.ebb.runtime.keyed;
 
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Encoder;
+import dev.ebb.state.TaskStore;
 import dev.ebb.state.format.KeyHash;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -121,9 +123,11 @@ final class MapBucket {
     int start = entry.getSize();
     boolean hasDeadline = deadlineMs != Deadlines.NEVER;
     entry.writeInt(
-        (key.getSize() << Byte.SIZE)
+        (Objects.checkIndex(key.getSize(), TaskStore.MAX_KEY_BYTES + 1) << Byte.SIZE)
             | (hasDeadline ? DEADLINE_FLAG : 0)
-            | (value == null ? LARGE_VALUE : value.length()));
+            | (value == null
+                ? LARGE_VALUE
+                : Objects.checkIndex(value.length(), MAX_VALUE_BYTES + 1)));
     if (hasDeadline) {
       Deadlines.appendDeadline(deadlineMs, entry);
     }

@@ -74,14 +74,25 @@ public class StoredValue<V> implements ValueState<V>, Prefetchable {
   /** Returns the rest of the current key's cell if it starts with {@code marker}. */
   final @Nullable Decoder openMarkedCell(byte marker) {
     int length =
-        column.exists()
+        isInRows()
             ? rows.tryCopyCell(keys.getRowIndex(), column.getNumber(), marker)
-            : KeyBatch.NO_CELL;
+            : tryCopyAliasedCell(marker);
     if (length >= 0) {
       return rows.getCopiedCell(length);
     }
     foundCell = ValueRows.NO_CELL;
     return length == KeyBatch.NO_CELL ? null : searchMarkedCell(marker);
+  }
+
+  /** A column beyond {@link ValueRows#MAX_COLUMN} has no cells: its values have own entries. */
+  private boolean isInRows() {
+    return column.exists() && column.getNumber() <= ValueRows.MAX_COLUMN;
+  }
+
+  private int tryCopyAliasedCell(byte marker) {
+    return column.exists() && ReplayRules.ALIASED_COLUMNS.isActive()
+        ? rows.tryCopyCell(keys.getRowIndex(), column.getNumber() & ValueRows.MAX_COLUMN, marker)
+        : KeyBatch.NO_CELL;
   }
 
   private @Nullable Decoder searchMarkedCell(byte marker) {

@@ -5,6 +5,7 @@ import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import java.util.Objects;
 
 /**
  * A modifiable copy of one node of a {@link StoredTree}. It is a sequence of <em>cells</em> in the
@@ -154,6 +155,7 @@ final class TreeNode {
   }
 
   private static void writeShort(int value, byte[] array, int offset) {
+    Objects.checkIndex(value, 1 << Short.SIZE);
     array[offset] = (byte) value;
     array[offset + 1] = (byte) (value >>> Byte.SIZE);
   }

@@ -4,6 +4,7 @@ import dev.ebb.api.codec.Encoder;
 import dev.ebb.state.TaskStore;
 import dev.ebb.state.format.EntryCursor;
 import dev.ebb.state.format.KeyHash;
+import java.util.Objects;
 
 /**
  * Accessors for the cached entry at an address, which is a multiple of 8.
@@ -96,7 +97,7 @@ public final class CacheEntry {
 
   /** Reserves the end of {@code entry} for links that refer to nothing. */
   static void setLinkCount(long entry, int linkCount) {
-    NativeMemory.setInt(entry, getSize(entry) | linkCount);
+    NativeMemory.setInt(entry, getSize(entry) | Objects.checkIndex(linkCount, Long.BYTES));
     for (int link = 0; link < linkCount; link++) {
       NativeMemory.setLong(getLinkAddress(entry, link), NONE);
     }
