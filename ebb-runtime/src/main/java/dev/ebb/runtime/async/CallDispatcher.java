@@ -16,18 +16,21 @@ public final class CallDispatcher {
   /** The records and results of one stage that a block takes, since a block must be short. */
   private static final int MAX_BLOCK_BYTES = 4 << 20;
 
-  private final Executor executor;
+  private final Executor callExecutor;
+  private final Executor cancelExecutor;
   private final Runnable onCompletion;
   private final List<StageCalls> stages = new ArrayList<>();
 
   /**
    * Creates a dispatcher for one thread.
    *
-   * @param executor runs user code, which may block
+   * @param callExecutor runs the stages' functions, which may block until they are interrupted
+   * @param cancelExecutor runs the callbacks of cancelled futures, and must not wait for a function
    * @param onCompletion runs on any thread when a call has ended, and must lead to {@link #advance}
    */
-  public CallDispatcher(Executor executor, Runnable onCompletion) {
-    this.executor = executor;
+  public CallDispatcher(Executor callExecutor, Executor cancelExecutor, Runnable onCompletion) {
+    this.callExecutor = callExecutor;
+    this.cancelExecutor = cancelExecutor;
     this.onCompletion = onCompletion;
   }
 
@@ -37,7 +40,8 @@ public final class CallDispatcher {
         || stages.isEmpty()
         || stages.getFirst().getQueue().getVersion() != queues.getFirst().getVersion()) {
       cancelCalls();
-      queues.forEach(queue -> stages.add(new StageCalls(queue, executor, onCompletion)));
+      queues.forEach(
+          queue -> stages.add(new StageCalls(queue, callExecutor, cancelExecutor, onCompletion)));
     }
     for (int index = 0; index < queues.size(); index++) {
       stages.get(index).setQueue(queues.get(index));

@@ -3,6 +3,7 @@ package dev.ebb.runtime.async;
 import dev.ebb.runtime.operator.CallQueue;
 import dev.ebb.runtime.operator.CallResults.Result;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Future;
@@ -18,6 +19,7 @@ final class RunningCall {
   private final long index;
   private final Consumer<Result> onResult;
   private final FutureTask<Boolean> start;
+  private final CompletableFuture<Boolean> returned = new CompletableFuture<>();
   private volatile @Nullable CompletionStage<Object> future;
   private volatile boolean isCancelled;
 
@@ -31,6 +33,16 @@ final class RunningCall {
   /** Runs the function, which may block. */
   void start() {
     start.run();
+    returned.complete(true);
+  }
+
+  boolean hasReturned() {
+    return returned.isDone();
+  }
+
+  /** Runs {@code action} on any thread, once the function has returned. */
+  void whenReturned(Runnable action) {
+    var _ = returned.thenRun(action);
   }
 
   /** Runs the callbacks of the function's future, which may block. */

@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
@@ -40,12 +41,17 @@ final class StageCalls {
     }
   }
 
-  private final Executor executor;
+  private final Executor callExecutor;
+  private final Executor cancelExecutor;
   private final Runnable onCompletion;
   private final Queue<Result> completions = new ConcurrentLinkedQueue<>();
   private final SequencedMap<Long, Call> runningByIndex = new LinkedHashMap<>();
   private final Map<Integer, ArrayDeque<Call>> unreleasedByKeyHash = new HashMap<>();
   private final ArrayDeque<Call> released = new ArrayDeque<>();
+
+  /** The calls that have timed out, and whose function has not returned. */
+  private final List<RunningCall> overdue = new ArrayList<>();
+
   private CallQueue queue;
   private long nextIndex;
   private long retainedBytes;
@@ -53,9 +59,11 @@ final class StageCalls {
   private long periodStartCount;
   private long previousStartCount;
 
-  StageCalls(CallQueue queue, Executor executor, Runnable onCompletion) {
+  StageCalls(
+      CallQueue queue, Executor callExecutor, Executor cancelExecutor, Runnable onCompletion) {
     this.queue = queue;
-    this.executor = executor;
+    this.callExecutor = callExecutor;
+    this.cancelExecutor = cancelExecutor;
     this.onCompletion = onCompletion;
   }
 
@@ -73,13 +81,19 @@ final class StageCalls {
     for (Result result = completions.poll(); result != null; result = completions.poll()) {
       finishCall(result);
     }
+    overdue.removeIf(RunningCall::hasReturned);
     while (getNextTimeoutMs() <= nowMs) {
       Map.Entry<Long, Call> oldest = runningByIndex.firstEntry();
       var timeout =
           new TimeoutException(
               "the call had no result after " + queue.getOperation().timeoutMs() + " ms");
       finishCall(Result.ofFailure(oldest.getKey(), timeout));
-      executor.execute(oldest.getValue().running::cancel);
+      RunningCall running = oldest.getValue().running;
+      cancelExecutor.execute(running::cancel);
+      if (!running.hasReturned()) {
+        overdue.add(running);
+        running.whenReturned(onCompletion);
+      }
     }
   }
 
@@ -113,7 +127,7 @@ final class StageCalls {
   }
 
   boolean hasCompletions() {
-    return !completions.isEmpty();
+    return !completions.isEmpty() || overdue.stream().anyMatch(RunningCall::hasReturned);
   }
 
   /** Returns results until they have {@code maxBytes}. */
@@ -136,12 +150,12 @@ final class StageCalls {
   }
 
   void cancelCalls() {
-    runningByIndex.values().forEach(call -> executor.execute(call.running::cancel));
+    runningByIndex.values().forEach(call -> cancelExecutor.execute(call.running::cancel));
     runningByIndex.clear();
   }
 
   private boolean isSaturated() {
-    return runningByIndex.size() >= queue.getOperation().capacity()
+    return runningByIndex.size() + overdue.size() >= queue.getOperation().capacity()
         || nextIndex - queue.getFirstIndex() >= MAX_INDEX_SPAN
         || retainedBytes >= MAX_RETAINED_BYTES;
   }
@@ -153,7 +167,7 @@ final class StageCalls {
     unreleasedByKeyHash.computeIfAbsent(request.keyHash(), _ -> new ArrayDeque<>(1)).add(call);
     retainedBytes += request.sizeBytes();
     periodStartCount++;
-    executor.execute(running::start);
+    callExecutor.execute(running::start);
   }
 
   /** Any thread may call it. */

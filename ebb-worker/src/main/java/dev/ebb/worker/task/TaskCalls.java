@@ -11,6 +11,8 @@ import dev.ebb.worker.input.Inbox;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +44,11 @@ final class TaskCalls {
     this.binding = binding;
     loop = services.loop();
     isEnabled = services.mayCallServices();
-    dispatcher = new CallDispatcher(this::runOffLoop, this::queueAdvance);
+    dispatcher =
+        new CallDispatcher(
+            call -> observeFailure(loop.offloadInterruptibly(Executors.callable(call, true))),
+            cancel -> observeFailure(loop.offload(Executors.callable(cancel, true))),
+            this::queueAdvance);
   }
 
   /** Starts the calls that can start, and collects the results. */
@@ -120,14 +126,8 @@ final class TaskCalls {
     }
   }
 
-  private void runOffLoop(Runnable action) {
-    loop.whenSucceeded(
-        loop.offload(
-            () -> {
-              action.run();
-              return true;
-            }),
-        _ -> {});
+  private void observeFailure(CompletableFuture<Boolean> work) {
+    loop.whenSucceeded(work, _ -> {});
   }
 
   private long getNowMs() {

@@ -1,0 +1,76 @@
+package dev.ebb.runtime.async;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ebb.api.Stage;
+import dev.ebb.api.codec.Bytes;
+import dev.ebb.runtime.operator.CallQueue;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class CallCapacityTest {
+  private static final int CAPACITY = 3;
+  private static final long TIMEOUT_MS = 100;
+
+  /** The functions that have not returned. */
+  private final List<Runnable> functions = new ArrayList<>();
+
+  private int wakeupCount;
+
+  @Test
+  void countsATimedOutCallUntilItsFunctionHasReturned() {
+    var dispatcher = new CallDispatcher(functions::add, Runnable::run, () -> wakeupCount++);
+    dispatcher.setQueues(List.of(new EndlessQueue()));
+
+    for (long timeMs = 0; timeMs <= 10 * TIMEOUT_MS; timeMs += TIMEOUT_MS) {
+      dispatcher.advance(Long.MAX_VALUE, timeMs);
+    }
+    assertThat(functions).hasSize(CAPACITY);
+    assertThat(dispatcher.takeResults().getFirst().results()).hasSize(CAPACITY);
+
+    functions.removeFirst().run();
+    assertThat(wakeupCount).isOne();
+    assertThat(dispatcher.hasCompletions()).isTrue();
+    dispatcher.advance(Long.MAX_VALUE, 11 * TIMEOUT_MS);
+    assertThat(functions).hasSize(CAPACITY);
+  }
+
+  private static final class EndlessQueue implements CallQueue {
+    @Override
+    public String getStageName() {
+      return "call";
+    }
+
+    @Override
+    public Stage.AsyncMap getOperation() {
+      return new Stage.AsyncMap(null, TIMEOUT_MS, CAPACITY, null);
+    }
+
+    @Override
+    public int getVersion() {
+      return 1;
+    }
+
+    @Override
+    public long getFirstIndex() {
+      return 0;
+    }
+
+    @Override
+    public long getEndIndex() {
+      return Long.MAX_VALUE;
+    }
+
+    @Override
+    public Request findRequest(long index) {
+      return new Request(0, (int) index, 1, CompletableFuture::new);
+    }
+
+    @Override
+    public Bytes encodeResult(Object result) {
+      throw new AssertionError("no call has a result");
+    }
+  }
+}
