@@ -1,10 +1,8 @@
 package dev.ebb.deploy;
 
-import dev.ebb.api.Pipeline;
 import dev.ebb.runtime.graph.CodeReader;
 import dev.ebb.runtime.graph.StateFinder;
 import java.io.IOException;
-import java.io.InputStream;
 import java.lang.classfile.Attributes;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
@@ -19,22 +17,14 @@ import java.lang.constant.ConstantDescs;
 import java.lang.constant.DirectMethodHandleDesc;
 import java.lang.constant.DynamicCallSiteDesc;
 import java.lang.invoke.LambdaMetafactory;
-import java.net.URL;
-import java.net.URLClassLoader;
 import java.nio.file.Path;
-import java.security.CodeSigner;
-import java.security.CodeSource;
 import java.util.Arrays;
-import java.util.jar.JarEntry;
-import java.util.jar.JarFile;
-import java.util.jar.Manifest;
-import java.util.zip.ZipFile;
 
 /**
  * Loads a pipeline's jar for {@link StateFinder}. It makes the lambdas serializable, since only
  * such a lambda tells which method holds its code.
  */
-final class InspectionClassLoader extends URLClassLoader {
+final class InspectionClassLoader extends RewritingClassLoader {
   private static final ClassDesc METAFACTORY = ClassDesc.of(LambdaMetafactory.class.getName());
   private static final DirectMethodHandleDesc FACTORY_WITH_FLAGS =
       ConstantDescs.ofCallsiteBootstrap(
@@ -44,38 +34,8 @@ final class InspectionClassLoader extends URLClassLoader {
           ConstantDescs.CD_Object.arrayType());
   private static final int FLAGS_INDEX = 3;
 
-  private final JarFile jar;
-
   InspectionClassLoader(Path path) throws IOException {
-    super(path.toString(), new URL[] {path.toUri().toURL()}, Pipeline.class.getClassLoader());
-    jar = new JarFile(path.toFile(), /* verify= */ false, ZipFile.OPEN_READ, Runtime.version());
-  }
-
-  @Override
-  public void close() throws IOException {
-    try (jar) {
-      super.close();
-    }
-  }
-
-  @Override
-  protected Class<?> findClass(String name) throws ClassNotFoundException {
-    JarEntry entry = jar.getJarEntry(name.replace('.', '/') + ".class");
-    if (entry == null) {
-      return super.findClass(name);
-    }
-    URL location = getURLs()[0];
-    try (InputStream input = jar.getInputStream(entry)) {
-      String packageName = name.substring(0, Math.max(0, name.lastIndexOf('.')));
-      Manifest manifest = jar.getManifest();
-      if (manifest != null && getDefinedPackage(packageName) == null) {
-        definePackage(packageName, manifest, location);
-      }
-      byte[] code = rewriteClass(input.readAllBytes());
-      return defineClass(name, code, 0, code.length, new CodeSource(location, new CodeSigner[0]));
-    } catch (IOException e) {
-      throw new ClassNotFoundException(name, e);
-    }
+    super(path, InspectionClassLoader::rewriteClass);
   }
 
   private static byte[] rewriteClass(byte[] original) {

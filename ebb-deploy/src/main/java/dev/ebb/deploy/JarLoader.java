@@ -12,7 +12,6 @@ import dev.ebb.runtime.graph.Topology;
 import java.io.Closeable;
 import java.io.FileInputStream;
 import java.io.IOException;
-import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -70,7 +69,7 @@ public final class JarLoader implements LoadedPipeline.Loader {
       }
       var topologies = new ArrayList<Topology>();
       while (topologies.size() < instanceCount) {
-        classLoaders.add(openJar(jar));
+        classLoaders.add(new RewritingClassLoader(jar, LoopChecks::insertChecks));
         var parameters =
             new RecordingParameters(
                 deployment.parameters(),
@@ -101,11 +100,6 @@ public final class JarLoader implements LoadedPipeline.Loader {
       resources.close();
       throw e;
     }
-  }
-
-  static URLClassLoader openJar(Path jar) throws IOException {
-    return new URLClassLoader(
-        jar.toString(), new URL[] {jar.toUri().toURL()}, Pipeline.class.getClassLoader());
   }
 
   static Pipeline definePipeline(

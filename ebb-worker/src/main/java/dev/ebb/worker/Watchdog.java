@@ -8,10 +8,13 @@ import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.metadata.Candidate;
 import dev.ebb.cluster.metadata.Command;
+import dev.ebb.runtime.graph.Speculation;
 import dev.ebb.runtime.operator.CallGuard;
 import dev.ebb.worker.task.RunningTasks;
 import dev.ebb.worker.task.RunningTasks.Turn;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Watches a worker's loop from another loop. While one call of user code blocks the worker, it
  * keeps the leader from fencing it. At the record timeout it reports the call and ends the process,
- * since a JVM cannot stop a thread.
+ * since a JVM cannot stop a thread. A {@link Speculation} is abandoned long before that.
  *
  * <p>It measures time in its own checks, so a pause of the whole process does not count.
  */
@@ -105,6 +108,8 @@ final class Watchdog implements AutoCloseable {
     if (hasTicked) {
       initialHeapUsage = loop.getHeapUsage();
       releaseSession();
+    } else if (Speculation.isAnyRunning() && blockedTime.compareTo(recordTimeout) < 0) {
+      checkSpeculation();
     } else if (turn != null) {
       checkTurn(turn);
     } else if (next != null) {
@@ -115,14 +120,26 @@ final class Watchdog implements AutoCloseable {
     }
   }
 
+  private void checkSpeculation() {
+    Duration timeout = Collections.min(List.of(Speculation.TIMEOUT, recordTimeout.dividedBy(2)));
+    if (blockedTime.compareTo(timeout) >= 0 || hasFilledHeap()) {
+      Speculation.abandonAll();
+    }
+    openSession()
+        .reportBlockingCall(
+            "it has been in a speculative call for %d s".formatted(blockedTime.toSeconds()));
+  }
+
+  private boolean hasFilledHeap() {
+    return blockedTime.isPositive()
+        && loop.getHeapUsage() > Math.max(MAX_HEAP_USAGE, initialHeapUsage + MAX_HEAP_GROWTH);
+  }
+
   private void checkTurn(Turn turn) {
     CallGuard guard = turn.guard();
     Duration timeout =
         recordTimeout.multipliedBy(guard.isRepeatingBlock() ? REPLAY_TIMEOUT_FACTOR : 1);
-    boolean hasFilledHeap =
-        blockedTime.isPositive()
-            && !guard.isRepeatingBlock()
-            && loop.getHeapUsage() > Math.max(MAX_HEAP_USAGE, initialHeapUsage + MAX_HEAP_GROWTH);
+    boolean hasFilledHeap = !guard.isRepeatingBlock() && hasFilledHeap();
     if (blockedTime.compareTo(timeout) < 0 && !hasFilledHeap) {
       openSession()
           .reportBlockingCall(

@@ -39,11 +39,7 @@ class WarmUpIT {
         "--jar=" + ebb.writePipelineJar(CountingPipeline.class),
         "--shards=2");
 
-    try (var producer =
-            new KafkaProducer<>(
-                Map.of("bootstrap.servers", ebb.getBootstrapAddress(), "linger.ms", 20),
-                new StringSerializer(),
-                new StringSerializer());
+    try (var producer = createProducer();
         var sender = Executors.newSingleThreadScheduledExecutor()) {
       sendLines(producer);
       producer.flush();
@@ -59,6 +55,38 @@ class WarmUpIT {
     assertThat(readLogs()).doesNotContain("[private");
     assertThat(ebb.readLines("counted", "test", _ -> true))
         .allMatch(line -> line.matches("\\d+ (\\d+) \\1 \\1"));
+    waitForAllCopies();
+  }
+
+  @Test
+  void survivesWarmUpsAndDeploysOfCodeThatNeedsItsOrder() throws Exception {
+    ebb = new EbbProcesses(directory);
+    String jarOption = "--jar=" + ebb.writePipelineJar(OrderedPipeline.class);
+    ebb.startCluster(0, "--pipeline=ordered", jarOption, "--shards=3");
+
+    try (var producer = createProducer();
+        var sender = Executors.newSingleThreadScheduledExecutor()) {
+      sender.scheduleWithFixedDelay(() -> sendLines(producer), 0, 50, TimeUnit.MILLISECONDS);
+      ebb.runEbb(
+          "deploy", "--pipeline=ordered", jarOption, "--param=version=2", ebb.getUrlOption());
+      ebb.runEbb("scale", "3", ebb.getUrlOption());
+      await()
+          .atMost(EbbProcesses.TIMEOUT)
+          .untilAsserted(() -> assertThat(readLogs()).contains("The warm-up ended after"));
+    }
+
+    waitForAllCopies();
+    assertThat(readLogs()).doesNotContain("record timeout", "TimeoutException");
+  }
+
+  private KafkaProducer<String, String> createProducer() {
+    return new KafkaProducer<>(
+        Map.of("bootstrap.servers", ebb.getBootstrapAddress(), "linger.ms", 20),
+        new StringSerializer(),
+        new StringSerializer());
+  }
+
+  private void waitForAllCopies() {
     await()
         .atMost(EbbProcesses.TIMEOUT)
         .untilAsserted(

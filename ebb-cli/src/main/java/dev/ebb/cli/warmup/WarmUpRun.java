@@ -13,6 +13,7 @@ import dev.ebb.deploy.LoadedPipeline;
 import dev.ebb.deploy.PipelineVersions;
 import dev.ebb.gateway.batch.KafkaBatchDecoder;
 import dev.ebb.gateway.kafka.LoopbackClient;
+import dev.ebb.runtime.graph.Speculation;
 import dev.ebb.runtime.graph.Topology;
 import dev.ebb.state.objects.DirectoryObjectStore;
 import dev.ebb.worker.warmup.InputSample;
@@ -56,6 +57,8 @@ public final class WarmUpRun implements Cancellable {
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
 
   private final NettyEventLoop loop = new NettyEventLoop(LOOP_NAME, this::handleFailure);
+  private final Speculation speculation =
+      Speculation.begin(thread -> thread.getName().startsWith(LOOP_NAME));
   private final PrivateCluster cluster;
   private final Path directory;
   private final ObjectStore realStore;
@@ -93,7 +96,7 @@ public final class WarmUpRun implements Cancellable {
     };
   }
 
-  /** Throws if user code does not return, since it must not run beside the worker's own tasks. */
+  /** Throws if a call cannot be abandoned, since it must not run beside the worker's own tasks. */
   @Override
   public void cancel() {
     stopCluster("the worker is needed");
@@ -113,6 +116,7 @@ public final class WarmUpRun implements Cancellable {
       handleFailure(failure);
     }
     stopped.join();
+    speculation.close();
     loop.close();
     LOG.info(
         "The warm-up ended after {} records in {} ms: {}",
@@ -194,6 +198,16 @@ public final class WarmUpRun implements Cancellable {
   private void stopCluster(String reason) {
     if (endReason.compareAndSet(null, reason)) {
       var _ = cluster.stop().whenComplete((_, _) -> stopped.complete(null));
+      // A repeated sample can make a call endless.
+      var _ =
+          stopped
+              .copy()
+              .orTimeout(Speculation.TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+              .exceptionally(
+                  _ -> {
+                    speculation.abandon();
+                    return null;
+                  });
     }
   }
 

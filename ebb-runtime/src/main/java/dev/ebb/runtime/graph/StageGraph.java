@@ -30,6 +30,8 @@ public final class StageGraph {
   /** The context class loader with which the pipeline was defined. */
   final @Nullable ClassLoader classLoader = ClassLoaderScope.getCurrentLoader();
 
+  private volatile boolean mayReadAhead = true;
+
   /** A chain that has a stage of {@code known} gets its number there. */
   StageGraph(
       List<Stage> stages, boolean isChainingEnabled, boolean hasIngressChains, Layout known) {
@@ -61,6 +63,16 @@ public final class StageGraph {
     addBroadcastEdges();
     chains = numberChains(groups, known);
     tablePaths = new TablePaths(this);
+  }
+
+  /** Returns whether the stages may run ahead without effect, to start their remote reads. */
+  public boolean mayReadAhead() {
+    return mayReadAhead;
+  }
+
+  /** Records that this code hangs or throws an error if it runs ahead of its state. */
+  public void disableReadAhead() {
+    mayReadAhead = false;
   }
 
   public List<Stage> getStages() {

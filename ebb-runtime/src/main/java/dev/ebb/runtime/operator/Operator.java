@@ -394,7 +394,7 @@ abstract class Operator implements Context<Object>, CallSite {
       if (chain.isSpeculative) {
         hasSpeculationMissed = true;
       } else {
-        if (hasMissedInBatch || hasSpeculationMissed) {
+        if ((hasMissedInBatch || hasSpeculationMissed) && chain.topology.graph().mayReadAhead()) {
           startReads(batch, nextInputIndex);
         }
         hasMissedInBatch = true;
@@ -411,7 +411,9 @@ abstract class Operator implements Context<Object>, CallSite {
     } catch (StackOverflowError e) {
       chain.handleOverflow(this, e, () -> runCalls(batch, nextInputIndex + 1));
     } catch (OutOfMemoryError e) {
-      outputs.discardRecords(); // The report of the crash needs memory.
+      if (!chain.isSpeculative || !ReadAhead.isHarmless(e)) {
+        outputs.discardRecords(); // The report of the crash needs memory.
+      }
       throw e;
     }
   }
@@ -421,11 +423,18 @@ abstract class Operator implements Context<Object>, CallSite {
     hasSpeculationMissed = false;
     chain.isSpeculative = true;
     try {
-      // The field lets describeCall name the record if one of these calls fails.
-      for (nextInputIndex = stalledIndex + 1; nextInputIndex < batch.size(); nextInputIndex++) {
-        runCalls(batch, nextInputIndex + 1);
-        abortCall();
-      }
+      ReadAhead.runCalls(
+          chain.topology.graph(),
+          () -> {
+            // The field lets describeCall name a call that cannot be abandoned.
+            for (nextInputIndex = stalledIndex + 1;
+                nextInputIndex < batch.size();
+                nextInputIndex++) {
+              runCalls(batch, nextInputIndex + 1);
+              abortCall();
+            }
+          },
+          this::abortCall);
       nextInputIndex = stalledIndex;
     } finally {
       chain.isSpeculative = false;

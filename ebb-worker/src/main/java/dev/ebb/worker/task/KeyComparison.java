@@ -4,6 +4,7 @@ import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.deploy.LoadedPipeline;
 import dev.ebb.deploy.PipelineVersions;
+import dev.ebb.runtime.graph.Speculation;
 import dev.ebb.runtime.graph.Topology;
 import dev.ebb.state.TaskStore;
 import dev.ebb.worker.format.Block;
@@ -113,16 +114,16 @@ public final class KeyComparison {
       return;
     }
     TaskStore store = job.task.getStore();
-    Map<Integer, Set<String>> nextKeys = TrialRun.callOnStore(store, job.next::traceRecord);
     Map<Integer, Set<String>> currentKeys;
-    try {
+    try (var _ = Speculation.begin()) {
       currentKeys = TrialRun.callOnStore(store, job.current::traceRecord);
     } catch (Throwable e) {
       if (TrialRun.hasCorruptedWorker(e)) {
         throw e;
       }
-      return; // The next version may be the repair.
+      return; // The record does not fit the later state, or the next version is the repair.
     }
+    Map<Integer, Set<String>> nextKeys = TrialRun.callOnStore(store, job.next::traceRecord);
     currentKeys.forEach(
         (link, keys) -> compareKeys(link, keys, nextKeys.getOrDefault(link, Set.of())));
     jobs.add(job);

@@ -5,6 +5,7 @@ import dev.ebb.runtime.graph.Topology;
 import dev.ebb.runtime.keyed.TaskState;
 import dev.ebb.runtime.operator.CallGuard;
 import dev.ebb.runtime.operator.ChainExecutor;
+import dev.ebb.runtime.operator.ReadAhead;
 import dev.ebb.worker.format.Block;
 import dev.ebb.worker.format.Input;
 import dev.ebb.worker.input.BlockReader;
@@ -54,7 +55,7 @@ final class Lookahead {
 
   /** Takes the blocks that it has not seen from {@code queued}, of which the first is stalled. */
   void addBlocks(List<Block> queued) {
-    if (creditNanos < 0 || queued.size() < MIN_BACKLOG_BLOCKS) {
+    if (creditNanos < 0 || queued.size() < MIN_BACKLOG_BLOCKS || !topology.graph().mayReadAhead()) {
       return;
     }
     long recordCount = 0;
@@ -93,9 +94,9 @@ final class Lookahead {
   /** Like {@link #runBatch}, and drops the remaining blocks once the credit is used up. */
   void runBatchOnCredit(BooleanSupplier shouldYield) {
     long startNanos = services.loop().getNanoTime();
-    runBatch(shouldYield);
+    ReadAhead.runCalls(topology.graph(), () -> runBatch(shouldYield), state.getStore()::rollback);
     creditNanos -= services.loop().getNanoTime() - startNanos;
-    if (creditNanos < 0 && hasWork()) {
+    if ((creditNanos < 0 || !topology.graph().mayReadAhead()) && hasWork()) {
       endBlockNumber = blocks.getFirst().getBlock().number() + 1;
       blocks.clear();
     }

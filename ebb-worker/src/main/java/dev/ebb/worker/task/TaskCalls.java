@@ -11,9 +11,10 @@ import dev.ebb.worker.input.Inbox;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,8 +47,8 @@ final class TaskCalls {
     isEnabled = services.mayCallServices();
     dispatcher =
         new CallDispatcher(
-            call -> observeFailure(loop.offloadInterruptibly(Executors.callable(call, true))),
-            cancel -> observeFailure(loop.offload(Executors.callable(cancel, true))),
+            call -> runOffLoop(loop::offloadInterruptibly, call),
+            cancel -> runOffLoop(loop::offload, cancel),
             this::queueAdvance);
   }
 
@@ -126,8 +127,15 @@ final class TaskCalls {
     }
   }
 
-  private void observeFailure(CompletableFuture<Boolean> work) {
-    loop.whenSucceeded(work, _ -> {});
+  private void runOffLoop(
+      Function<Callable<Boolean>, CompletableFuture<Boolean>> offload, Runnable action) {
+    loop.whenSucceeded(
+        offload.apply(
+            () -> {
+              action.run();
+              return true;
+            }),
+        _ -> {});
   }
 
   private long getNowMs() {

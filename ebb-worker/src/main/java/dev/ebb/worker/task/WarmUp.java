@@ -3,6 +3,7 @@ package dev.ebb.worker.task;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.deploy.LoadedPipeline;
+import dev.ebb.runtime.graph.Speculation;
 import dev.ebb.runtime.graph.Topology;
 import dev.ebb.runtime.keyed.TaskState;
 import dev.ebb.runtime.operator.CallGuard;
@@ -129,7 +130,7 @@ public final class WarmUp {
       recordCounts.merge(
           job.code, Math.max(job.block.countRecords(), MIN_BLOCK_RECORDS), Long::sum);
     }
-    try {
+    try (var _ = Speculation.begin()) {
       TrialRun.callOnStore(
           job.store,
           () -> {
@@ -138,6 +139,11 @@ public final class WarmUp {
             }
             return true;
           });
+    } catch (Speculation.AbandonedError _) {
+      // The sample does not follow the state, so that is no fault of the code.
+      jobs.clear();
+      completion.complete(null);
+      return;
     } catch (Throwable e) {
       jobs.clear();
       completion.completeExceptionally(e);

@@ -5,12 +5,18 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ebb.api.Format;
 import dev.ebb.api.KeyType;
+import dev.ebb.api.KeyedContext;
 import dev.ebb.api.Pipeline;
 import dev.ebb.api.codec.Codecs;
+import dev.ebb.api.state.ValueState;
+import dev.ebb.runtime.graph.Speculation;
 import dev.ebb.state.StateUnavailableException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SpeculativeCallsTest {
   private final List<CallGuard.Position> positions = new ArrayList<>();
@@ -30,6 +36,57 @@ class SpeculativeCallsTest {
         .isSameAs(StateUnavailableException.READS_PENDING);
 
     assertThat(positions).hasSize(4).doesNotHaveDuplicates();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"error", "heap", "emit", "loop"})
+  void blamesNoRecordForACallThatFailsAheadOfItsState(String failure) {
+    var isOpen = new ValueState.Descriptor<>("is-open", Codecs.BOOLEAN, false);
+    var calls = new ArrayList<String>();
+    var pipeline = new Pipeline();
+    SingleTask.readWords(pipeline)
+        .keyBy(_ -> "contract", KeyType.STRING)
+        .<String>process(
+            "bill",
+            (word, context) -> {
+              calls.add(word);
+              if (word.equals("cold") && Collections.frequency(calls, word) == 1) {
+                throw StateUnavailableException.READS_PENDING;
+              } else if (word.equals("open")) {
+                context.getState(isOpen).set(true);
+              } else if (word.equals("use") && !context.getState(isOpen).get()) {
+                failCall(failure, context);
+              }
+              context.emit(word);
+            },
+            Codecs.STRING)
+        .sinkTo("out", Format.TEXT::toMessage);
+    task = new SingleTask(pipeline);
+    String[] words = {"first", "cold", "open", "use", "last"};
+
+    assertThatThrownBy(() -> task.runWords(1, words))
+        .isSameAs(StateUnavailableException.READS_PENDING);
+    assertThat(task.executor.getTopology().graph().mayReadAhead()).isFalse();
+    task.executor.drain(() -> false);
+    task.executor.finishBlock();
+
+    assertThat(task.outputs).containsExactly(words);
+    assertThat(task.deadLetters).isEmpty();
+  }
+
+  private static void failCall(String failure, KeyedContext<String, String> context) {
+    while (failure.equals("emit")) {
+      context.emit("x".repeat(100_000));
+    }
+    if (failure.equals("loop")) {
+      Speculation.abandonAll();
+      assertThatThrownBy(Speculation::checkLoop).isInstanceOf(Speculation.AbandonedError.class);
+      return; // Code can catch the error.
+    }
+    Error error = failure.equals("heap") ? new OutOfMemoryError() : new Error("not open");
+    // This class is in a package of the engine.
+    error.setStackTrace(new StackTraceElement[] {new StackTraceElement("Bill", "use", null, 1)});
+    throw error;
   }
 
   private String stallFirstCall(String word) {

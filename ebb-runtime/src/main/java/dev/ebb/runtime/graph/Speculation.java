@@ -1,0 +1,115 @@
+package dev.ebb.runtime.graph;
+
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
+import java.lang.invoke.MutableCallSite;
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+
+/**
+ * A period in which threads run user code without effect, on state that no real execution may have.
+ * Correct code can then loop for ever, so another thread can abandon the calls: each loop of a
+ * pipeline's jar calls {@link #checkLoop}. See journal/decisions/abandoning-speculative-calls.md.
+ */
+public final class Speculation implements AutoCloseable {
+  /** An abandonment discards compiled code, so a stall of the machine should not cause one. */
+  public static final Duration TIMEOUT = Duration.ofSeconds(2);
+
+  private static final Set<Speculation> RUNNING = ConcurrentHashMap.newKeySet();
+  private static final MethodHandle NO_CHECK =
+      MethodHandles.empty(MethodType.methodType(void.class));
+
+  /** Compiled code treats the target as a constant, so a loop pays nothing while it is empty. */
+  private static final MutableCallSite CHECK_SITE = new MutableCallSite(NO_CHECK);
+
+  private static final MethodHandle CHECK = CHECK_SITE.dynamicInvoker();
+
+  /** Ends an abandoned call. */
+  public static final class AbandonedError extends Error {
+    private AbandonedError() {
+      super("the speculative call did not return in time");
+    }
+  }
+
+  private final Predicate<Thread> isParticipant;
+  private volatile boolean isAbandoned;
+
+  private Speculation(Predicate<Thread> isParticipant) {
+    this.isParticipant = isParticipant;
+  }
+
+  /** Begins a speculation of the calling thread. */
+  public static Speculation begin() {
+    return begin(Thread.currentThread()::equals);
+  }
+
+  public static Speculation begin(Predicate<Thread> isParticipant) {
+    var speculation = new Speculation(isParticipant);
+    RUNNING.add(speculation);
+    return speculation;
+  }
+
+  public static boolean isAnyRunning() {
+    return !RUNNING.isEmpty();
+  }
+
+  public static void abandonAll() {
+    RUNNING.forEach(Speculation::abandon);
+  }
+
+  /** Only the code that the pipeline's class loader has rewritten calls this. */
+  public static void checkLoop() throws Throwable {
+    CHECK.invokeExact();
+  }
+
+  /** Makes each further loop iteration throw. The JVM compiles all user loops again after that. */
+  public void abandon() {
+    synchronized (CHECK_SITE) {
+      isAbandoned = true;
+      try {
+        setCheck(
+            MethodHandles.lookup()
+                .findStatic(Speculation.class, "throwIfAbandoned", NO_CHECK.type()));
+      } catch (ReflectiveOperationException e) {
+        throw new LinkageError(e.getMessage(), e);
+      }
+    }
+  }
+
+  public boolean isAbandoned() {
+    return isAbandoned;
+  }
+
+  @Override
+  public void close() {
+    RUNNING.remove(this);
+  }
+
+  @SuppressWarnings("UnusedMethod") // It is the target of CHECK_SITE.
+  private static void throwIfAbandoned() {
+    synchronized (CHECK_SITE) {
+      if (RUNNING.stream().noneMatch(each -> each.isAbandoned)) {
+        setCheck(NO_CHECK);
+      }
+    }
+    Thread thread = Thread.currentThread();
+    if (RUNNING.stream().anyMatch(each -> each.isAbandoned && each.isParticipant.test(thread))
+        && !isInitializingClass()) {
+      throw new AbandonedError();
+    }
+  }
+
+  /** A class whose initializer has thrown would stay unusable, also for real calls. */
+  private static boolean isInitializingClass() {
+    return StackWalker.getInstance()
+        .walk(frames -> frames.anyMatch(frame -> frame.getMethodName().equals("<clinit>")));
+  }
+
+  private static void setCheck(MethodHandle check) {
+    CHECK_SITE.setTarget(check);
+    MutableCallSite.syncAll(new MutableCallSite[] {CHECK_SITE});
+  }
+}
