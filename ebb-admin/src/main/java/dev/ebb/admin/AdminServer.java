@@ -43,7 +43,9 @@ public final class AdminServer implements AutoCloseable {
     var adminRoutes = new AdminRoutes(leader.andThen(CompletableFuture::join), policy);
     addRoutes(adminRoutes.createRoutes());
     topicClient = new TopicClient(loop, network, coordinators);
-    addRoutes(TopicRoutes.createRoutes(topicClient));
+    addRoutes(
+        TopicRoutes.createRoutes(
+            topicClient, request -> adminRoutes.relay(new AdminMessage.Submit(request))));
     addRoutes(
         new ConnectorRoutes(adminRoutes::relay, topicClient::getTopic, policy).createRoutes());
     addRoutes(List.of(new ProfileRoute(loop, network, coordinators).createRoute()));

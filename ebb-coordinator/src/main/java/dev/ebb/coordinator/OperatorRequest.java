@@ -1,6 +1,7 @@
 package dev.ebb.coordinator;
 
 import dev.ebb.cluster.NodeId;
+import dev.ebb.cluster.catalog.CatalogChange;
 import dev.ebb.cluster.catalog.ConnectorChange;
 import dev.ebb.cluster.metadata.Deployment;
 import dev.ebb.cluster.metadata.RecoveryOverride;
@@ -40,4 +41,7 @@ public sealed interface OperatorRequest {
 
   /** Ends a rolling upgrade, after which no node of an earlier release can run. */
   record RaiseFeatureLevel(int level) implements OperatorRequest {}
+
+  /** Exists from feature level 5 on. */
+  record ConfigureTopic(CatalogChange.ConfigureTopic change) implements OperatorRequest {}
 }

@@ -96,6 +96,7 @@ final class OperatorService implements AutoCloseable {
       case OperatorRequest.ChangeConnector(String name, ConnectorChange change) ->
           new Command.ChangeCatalog(new CatalogChange.ChangeConnector(name, change));
       case OperatorRequest.RaiseFeatureLevel(int level) -> createRaise(level);
+      case OperatorRequest.ConfigureTopic(var change) -> new Command.ChangeCatalog(change);
     };
   }
 

@@ -287,6 +287,12 @@ final class Sessions implements Receiver<ControlMessage>, FailureDetector.Messen
           connectors.recordReports(session.incarnation, reports);
       // Only the leader begins a term. After any other, it would never serve again.
       case Submit(_, Command.BeginTerm _) -> refuseRequest(session, message);
+      // Its groups have moved, and its other requests have timed out and may have been superseded.
+      case Submit submit
+          when submit.command() instanceof Command.ChangeCatalog
+              && session.incarnation != null
+              && state.getMembership().isFenced(session.incarnation) ->
+          reportOutcome(session, submit, new Outcome.Rejected(session.incarnation + " is fenced"));
       case Submit submit when proposer.getQueueLength() < MAX_QUEUED_COMMANDS ->
           proposeCommand(session, submit);
       case DescribeLog(long id, Incarnation writer) ->

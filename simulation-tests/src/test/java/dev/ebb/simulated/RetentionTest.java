@@ -7,6 +7,7 @@ import dev.ebb.api.Pipeline;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.cluster.catalog.CatalogChange;
+import dev.ebb.cluster.catalog.CatalogQuery;
 import dev.ebb.simulated.cluster.ClusterConfig;
 import dev.ebb.simulated.cluster.SimulatedCluster;
 import dev.ebb.simulated.cluster.SimulatedNode;
@@ -84,6 +85,22 @@ class RetentionTest {
     nodes.forEach(SimulatedNode::start);
 
     assertRecordsExpireOnTime(cluster);
+  }
+
+  @Test
+  void ignoresASettingThatAFencedWorkerSubmitsAfterItsPause() {
+    SimulatedCluster cluster = startClusterWithRecords();
+    SimulatedNode worker = cluster.listNodes(SimulatedNode::isWorker).getFirst();
+    Object settings = cluster.readMetadata().getCatalog().answer(new CatalogQuery.ListSettings());
+
+    worker.getMachine().pause();
+    setRetention(cluster, 1);
+    simulation.runFor(Duration.ofSeconds(20));
+    worker.getMachine().resume();
+    simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(cluster.readMetadata().getCatalog().answer(new CatalogQuery.ListSettings()))
+        .isEqualTo(settings);
   }
 
   private SimulatedCluster startClusterWithRecords() {

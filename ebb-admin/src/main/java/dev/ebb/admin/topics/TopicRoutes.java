@@ -6,9 +6,12 @@ import dev.ebb.admin.http.QueryParameters;
 import dev.ebb.admin.http.Request;
 import dev.ebb.admin.http.Response;
 import dev.ebb.admin.http.Route;
+import dev.ebb.api.compat.FeatureLevel;
+import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.catalog.CatalogChange;
 import dev.ebb.cluster.catalog.TopicSettings;
 import dev.ebb.cluster.security.Right;
+import dev.ebb.coordinator.OperatorRequest;
 import dev.ebb.gateway.rpc.RpcException;
 import dev.ebb.gateway.rpc.RpcMessage;
 import dev.ebb.gateway.rpc.TopicClient;
@@ -17,6 +20,7 @@ import java.net.HttpURLConnection;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
@@ -52,13 +56,16 @@ public final class TopicRoutes {
   private record KeyList(@Nullable List<@Nullable String> keys) {}
 
   private final TopicClient client;
+  private final Function<OperatorRequest, Response> leader;
 
-  private TopicRoutes(TopicClient client) {
+  private TopicRoutes(TopicClient client, Function<OperatorRequest, Response> leader) {
     this.client = client;
+    this.leader = leader;
   }
 
-  public static List<Route> createRoutes(TopicClient client) {
-    var topics = new TopicRoutes(client);
+  public static List<Route> createRoutes(
+      TopicClient client, Function<OperatorRequest, Response> leader) {
+    var topics = new TopicRoutes(client, leader);
     var ingress = new IngressRoutes(client);
     var sources = new SourceRoute(client);
     var deadLetters = new DeadLetterRoutes(client);
@@ -141,13 +148,24 @@ public final class TopicRoutes {
       throw createInvalid(
           "retention applies only to output topics, and at-least-once only to input topics");
     }
-    client.configureTopic(
+    var catalogChange =
         new CatalogChange.ConfigureTopic(
             name,
             change.atLeastOnce(),
             parseLimit(change.retentionMs()),
             parseLimit(change.retentionBytes()),
-            change.deleteUnread()));
+            change.deleteUnread());
+    if (FeatureLevel.getActive().isBefore(Revision.V5)) {
+      client.configureTopic(catalogChange);
+    } else {
+      // A blocked worker would submit the change after its timeout, and undo a later one.
+      Response response = leader.apply(new OperatorRequest.ConfigureTopic(catalogChange));
+      if (response.statusCode() != HttpURLConnection.HTTP_OK) {
+        return response;
+      }
+      // An empty change makes a worker read the settings from the leader.
+      client.configureTopic(new CatalogChange.ConfigureTopic(name, null, null, null, null));
+    }
     return Response.createJson(describeTopic(client.getTopic(name)));
   }
 
