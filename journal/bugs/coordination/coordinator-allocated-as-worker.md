@@ -7,6 +7,6 @@ and `workers` was 8 with six workers, until the coordinators restarted. The stat
 The join of a node without the worker role ends its allocation. Here the two joins were committed between the selection and `AllocateWorker`. Both nodes then counted as
 starting until the start timeout, and could not be released, since they were active.
 
-**Fix.** `AllocateWorker` is rejected for a running member that is no worker, so both orders give the same state. An earlier release's log with that order replays without the allocation.
+**Fix.** `AllocateWorker` is rejected for a running member that is no worker, so both orders give the same state. That applies from feature level 5 on.
 
 **Test.** `ClusterStateTest.nodeWithoutTheWorkerRoleIsNeverAllocated`.

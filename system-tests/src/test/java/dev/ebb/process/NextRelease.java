@@ -82,7 +82,8 @@ final class NextRelease {
     }
   }
 
-  private static List<String> listRoots(FileSystem jar) throws IOException {
+  /** Returns the names of all messages and versioned objects. */
+  static List<String> listRoots(FileSystem jar) throws IOException {
     try (Stream<Path> files = Files.walk(jar.getPath("dev/ebb"))) {
       Stream<String> messages =
           files

@@ -155,6 +155,9 @@ public enum ReplayRules {
 
   // Dead letters
 
+  /** A row in flight to a removed lookup becomes a dead letter, although its table keeps it. */
+  ORPHANED_TABLE_ROWS(Revision.V4),
+
   /** A dead letter without a whole outline is replayed although a nested JSON field is renamed. */
   UNCHECKED_NESTED_RENAMES(Revision.V3),
 

@@ -219,7 +219,7 @@ public final class ClusterState {
       case Command.CommitCheckpoint commit -> commitCheckpoint(commit);
       case Command.CommitCheckpoints(var commits) -> commitCheckpoints(commits);
       case Command.AdvanceOpenRanges advance -> ownerships.advanceOpenRanges(advance);
-      case Command.AllocateWorker allocate -> membership.allocate(allocate.node());
+      case Command.AllocateWorker allocate -> membership.allocate(allocate.node(), featureLevel);
       case Command.ReleaseWorker release -> releaseWorker(release.node());
       case Command.SetWorkerCount change -> setWorkerCount(change.workerCount());
       case Command.RecordCrash crash -> ownerships.recordCrash(crash);

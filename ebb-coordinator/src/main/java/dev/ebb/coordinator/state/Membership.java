@@ -3,6 +3,7 @@ package dev.ebb.coordinator.state;
 import static dev.ebb.coordinator.state.Outcomes.ACCEPTED;
 import static dev.ebb.coordinator.state.Outcomes.reject;
 
+import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.Outcome;
@@ -208,10 +209,14 @@ public final class Membership {
         .forEach(member -> put(new Member(member.descriptor(), ++lastGeneration, Status.FENCED)));
   }
 
-  Outcome allocate(NodeId node) {
+  /** Release 0.4.0 accepts any node, and all coordinators must decide alike. */
+  Outcome allocate(NodeId node, int featureLevel) {
     // A leader selects a coordinator that has not joined yet, since that may be a worker too.
     Member member = members.get(node);
-    if (member != null && member.status() != Status.FENCED && !member.descriptor().isWorker()) {
+    if (featureLevel >= Revision.V5.getNumber()
+        && member != null
+        && member.status() != Status.FENCED
+        && !member.descriptor().isWorker()) {
       return reject(node + " is not a worker");
     }
     markAllocated(node);

@@ -231,6 +231,14 @@ class ClusterStateTest {
     assertAccepted(new Join(descriptor, 0, false));
     assertThat(state.getMembership().getAllocatedNodes()).doesNotContain(node);
 
+    assertThat(
+            ClusterState.fromSnapshot(state.createSnapshot())
+                .getMembership()
+                .allocate(node, 4)
+                .isAccepted())
+        .as("as in release 0.4.0")
+        .isTrue();
+    assertAccepted(new Command.RaiseFeatureLevel(5));
     assertRejected(new AllocateWorker(node));
     assertThat(state.getMembership().getAllocatedNodes()).doesNotContain(node);
 

@@ -388,7 +388,9 @@ public final class ChainExecutor {
     if (reader == null) {
       Layout layout = chain.topology.layout();
       Layout.Link link = layout.links().get(linkIndex);
-      if (!HandoffHeader.isWatermark(header) && !TableCopy.carriesKeptRows(layout, link)) {
+      if (!HandoffHeader.isWatermark(header)
+          && (chain.follows(ReplayRules.ORPHANED_TABLE_ROWS)
+              || !TableCopy.carriesKeptRows(layout, link))) {
         chain.deadLetters.addOrphanedRecord(link.name(), new Message(null, encoded));
       }
       return;

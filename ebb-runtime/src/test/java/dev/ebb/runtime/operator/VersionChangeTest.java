@@ -6,9 +6,11 @@ import dev.ebb.api.KeyType;
 import dev.ebb.api.Message;
 import dev.ebb.api.Pipeline;
 import dev.ebb.api.Stream;
+import dev.ebb.api.Table;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Encoder;
+import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.metadata.Layout;
@@ -20,6 +22,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.LongStream;
@@ -99,6 +102,28 @@ class VersionChangeTest {
         .isNotEmpty()
         .hasSameSizeAs(misrouted)
         .allMatch(error -> error.contains("selects the key 0"));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"V4", "V5"})
+  void keepsTheRowsToARemovedLookupOnlyInTheirTable(Revision revision) {
+    sendMessages(defineVersion(input -> addLookup(input, addTable(input))));
+    receiveHandoffs(defineVersion(VersionChangeTest::addTable), 1, revision);
+    // The 20 records to look up are dead letters in any case.
+    assertThat(errors.size() > 20).isEqualTo(ReplayRules.ORPHANED_TABLE_ROWS.isActiveIn(revision));
+  }
+
+  private static Table<Map<Long, Long>> addTable(Stream<Message> input) {
+    return input
+        .keyBy(Message::timestampMs, KeyType.LONG)
+        .toTable("rows", Message::timestampMs, Codecs.LONG);
+  }
+
+  private static void addLookup(Stream<Message> input, Table<Map<Long, Long>> table) {
+    input
+        .startNewChain()
+        .keyBy(_ -> "key", KeyType.STRING)
+        .lookUp("find", table, (_, _, _) -> {}, Codecs.LONG);
   }
 
   @Test

@@ -266,7 +266,7 @@ final class TaskRecovery implements AutoCloseable {
     if (transientState != null) {
       task.restoreTransientState(transientState);
       task.watchPreviousOwners(
-          new FailedOwners(worker, transientState.failoverWait().failedNodes()));
+          new FailedOwners(worker, transientState.getFailoverWait().failedNodes()));
       task.getReplay().serveBeforeBacklog(Objects.requireNonNull(promotion).onServing());
     }
     task.getReplay().markEndOfLog();

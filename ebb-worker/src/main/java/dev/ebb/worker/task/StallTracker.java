@@ -1,5 +1,6 @@
 package dev.ebb.worker.task;
 
+import dev.ebb.api.compat.Revision;
 import dev.ebb.runtime.eventtime.IngressStall;
 import dev.ebb.runtime.eventtime.IngressStall.Kind;
 import dev.ebb.runtime.eventtime.ProducerTracker;
@@ -64,7 +65,8 @@ final class StallTracker {
               ProducerTracker.MAX_REQUEST_TIMEOUT_MS);
       unknownProducerEndMs = Math.max(updateTimeMs, takeoverTimeMs + waitMs);
     }
-    if (updateTimeMs <= unknownProducerEndMs) {
+    // A replay by release 0.4.0 would take the id for that of a producer.
+    if (updateTimeMs <= unknownProducerEndMs && !Revision.getCurrent().isBefore(Revision.V5)) {
       listProducer(
           delayedProducerIds,
           IngressStall.UNKNOWN_PRODUCER_ID,

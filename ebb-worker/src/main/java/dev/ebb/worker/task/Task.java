@@ -448,7 +448,7 @@ public final class Task implements AdmittingTask {
 
   public void restoreTransientState(TransientState restored) {
     stalls.recordMigration(restored.stall(), inbox.getBlockTimeMs());
-    stalls.continueFailoverWait(restored.failoverWait());
+    stalls.continueFailoverWait(restored.getFailoverWait());
     long taskTimeMs = inbox.readTimeMs(services.loop().getWallTimeMs());
     callGuard.addRecordsToSkip(restored.recordsToSkip());
     backlogLimit.adoptLimit(restored.maxQueuedRecords(), taskTimeMs);

@@ -1,9 +1,12 @@
 package dev.ebb.worker.task;
 
+import dev.ebb.api.compat.Revision;
+import dev.ebb.api.compat.Since;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.metadata.FailedRecord;
 import dev.ebb.runtime.eventtime.IngressStall;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a task takes along in a migration, although no checkpoint needs it.
@@ -16,7 +19,12 @@ public record TransientState(
     long maxQueuedRecords,
     boolean isThrottling,
     IngressStall stall,
-    FailoverWait failoverWait) {
+    @Since(Revision.V5) @Nullable FailoverWait failoverWait) {
+  /** Returns the wait, which is empty below feature level 5. */
+  public FailoverWait getFailoverWait() {
+    return failoverWait == null ? new FailoverWait(List.of(), 0, 0) : failoverWait;
+  }
+
   /**
    * The wait for producers that a silent owner may have held back.
    *
