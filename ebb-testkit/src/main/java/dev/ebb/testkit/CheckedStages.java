@@ -76,7 +76,13 @@ final class CheckedStages {
                         stage, record, () -> value.set(valueSelector.apply(record)));
                     return value.get();
                   },
-                  updateCodec));
+                  new CheckedCodec<>(updateCodec, "table '" + stage.name() + "'")));
+      case Stage.AsyncMap(var function, var timeoutMs, var capacity, var codec) ->
+          new Stage.AsyncMap(
+              function,
+              timeoutMs,
+              capacity,
+              new CheckedCodec<>(codec, "stage '" + stage.name() + "'"));
       case Stage.KeyedProcess(var function) ->
           new Stage.KeyedProcess(new CheckedFunction(stage, function, outputCheck));
       case Stage.Combine(var groupSelector, var merger, var maxDelay) ->
