@@ -68,7 +68,12 @@ public record PipelineSource(
 
   /** Checks the pipeline by defining it, and describes it as version 1 of a new cluster. */
   public Draft draftFirstVersion(ShardCounts counts) throws IOException {
-    Definition definition = defineVersion(null, counts, Predecessor.NONE);
+    return draftFirstVersion(counts, /* isNew= */ true);
+  }
+
+  /** Unless {@code isNew}, it skips the checks that an earlier release may not have applied. */
+  public Draft draftFirstVersion(ShardCounts counts, boolean isNew) throws IOException {
+    Definition definition = defineVersion(null, counts, Predecessor.NONE, isNew);
     return new Draft(definition.deployment, definition.contents, List.of());
   }
 
@@ -77,7 +82,8 @@ public record PipelineSource(
     Predecessor predecessor =
         Predecessor.inspectVersion(
             current, reader, SelectorComparison.listConstants(jar, parameters));
-    Definition definition = defineVersion(current, current.layout().getShardCounts(), predecessor);
+    Definition definition =
+        defineVersion(current, current.layout().getShardCounts(), predecessor, /* isNew= */ true);
     Layout layout = definition.deployment.layout();
     ClassCatalog catalog =
         readCatalog(current, reader)
@@ -111,7 +117,7 @@ public record PipelineSource(
   }
 
   private Definition defineVersion(
-      @Nullable Deployment previous, ShardCounts counts, Predecessor predecessor)
+      @Nullable Deployment previous, ShardCounts counts, Predecessor predecessor, boolean isNew)
       throws IOException {
     var contents = new ArrayList<byte[]>();
     String jarHash = addContent(contents, Files.readAllBytes(jar));
@@ -134,7 +140,9 @@ public record PipelineSource(
         var _ = new ClassLoaderScope(classLoader)) {
       Pipeline pipeline = JarLoader.definePipeline(classLoader, pipelineName, recording);
       Layout base = predecessor.layout();
-      CodecValidator.validateStages(pipeline.getStages());
+      if (isNew) {
+        CodecValidator.validateStages(pipeline.getStages());
+      }
       Topology topology =
           base.callInForm(
               base.version(),

@@ -8,6 +8,7 @@ import dev.ebb.api.Format;
 import dev.ebb.api.KeyType;
 import dev.ebb.api.KeyedContext;
 import dev.ebb.api.KeyedProcessFunction;
+import dev.ebb.api.KeyedStream;
 import dev.ebb.api.Pipeline;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.state.ListState;
@@ -15,6 +16,8 @@ import dev.ebb.api.state.ValueState;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
@@ -109,6 +112,68 @@ class TestDriverTest {
       assertThatThrownBy(() -> driver.sendText("in", "a "))
           .hasMessageContaining("the codec of stage 'decode' is not lossless");
     }
+  }
+
+  @Test
+  void detectsLossyTableCodec() {
+    try (TestDriver driver =
+        TestDriver.startStages(
+            pipeline -> {
+              var table = readWords(pipeline, "rows").toTable("words", word -> word, LOSSY);
+              readWords(pipeline, "in")
+                  .<Map<String, String>, String>lookUp(
+                      "find",
+                      table,
+                      (word, rows, context) -> context.emit("" + rows.get(word)),
+                      Codecs.STRING)
+                  .sinkTo("out", Format.TEXT::toMessage);
+            })) {
+      assertThatThrownBy(() -> driver.sendText("rows", "a "))
+          .hasMessageContaining("the codec of table 'words' is not lossless");
+    }
+  }
+
+  @Test
+  void detectsLossyCodecOfCallResult() {
+    assertThatThrownBy(
+            () -> {
+              try (TestDriver driver =
+                  TestDriver.startStages(
+                      pipeline ->
+                          readWords(pipeline, "in")
+                              .mapAsync(
+                                  "call",
+                                  (word, _) -> CompletableFuture.completedFuture(word + " "),
+                                  Duration.ofSeconds(1),
+                                  1,
+                                  LOSSY)
+                              .sinkTo("out", Format.TEXT::toMessage))) {
+                driver.sendText("in", "a");
+              }
+            })
+        .hasMessageContaining("the codec of stage 'call' is not lossless");
+  }
+
+  @Test
+  void refusesStateWhoseTransientFieldIsUpdated() {
+    var state = new ValueState.Descriptor<>("tally", Codecs.ofFields(Tally.class), new Tally());
+
+    assertThatThrownBy(
+            () ->
+                runWords(
+                    () -> (_, context) -> context.emit("" + ++context.getState(state).get().count)))
+        .hasMessageContaining("state 'tally' of stage 'keyed': cannot store Tally.count");
+  }
+
+  static final class Tally {
+    transient int count;
+  }
+
+  private static KeyedStream<String, String> readWords(Pipeline pipeline, String topic) {
+    return pipeline
+        .readFrom(topic)
+        .map("decode-" + topic, Format.TEXT::readValue, Codecs.STRING)
+        .keyBy(word -> word, KeyType.STRING);
   }
 
   @Test

@@ -1,6 +1,7 @@
 package dev.ebb.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ebb.cluster.metadata.ShardCounts;
 import dev.ebb.deploy.ContentStore;
@@ -31,6 +32,12 @@ class CreatedStatesTest {
 
         enum Kind { NAME }
 
+        static final class Tally {
+          transient int count;
+
+          int increment() { return ++count; }
+        }
+
         interface Named { String getStateName(); }
 
         record Total() implements Named {
@@ -46,6 +53,7 @@ class CreatedStatesTest {
         public void define(Pipeline pipeline, Parameters parameters) {
           String parameter = parameters.getString("name").orElseThrow();
           var declared = create("NAME");
+          var tallies = new ListState.Descriptor<>("tallies", Codecs.ofFields(Tally.class));
           pipeline.readFrom("in").map("parse", _ -> 0L, Codecs.LONG)
               .keyBy(_ -> 0, KeyType.INT)
               .<String>process("count", (record, context) -> { BODY; }, Codecs.STRING);
@@ -95,6 +103,20 @@ class CreatedStatesTest {
     assertThat(
             listChanges("context.getState(create(field))", "context.getState(declared)", "total"))
         .isEmpty();
+  }
+
+  @Test
+  void describesAStoredVersionWhoseStateANewOneMayNotHave() throws IOException {
+    PipelineSource source = buildSource("first", "context.getState(tallies)", "total");
+
+    assertThatThrownBy(() -> source.draftFirstVersion(ShardCounts.of(2)))
+        .hasMessageContaining("Tally.count");
+    assertThat(
+            source
+                .draftFirstVersion(ShardCounts.of(2), /* isNew= */ false)
+                .deployment()
+                .getVersion())
+        .isEqualTo(1);
   }
 
   private List<Change> listChanges(String firstBody, String nextBody, String nextName)

@@ -3,6 +3,12 @@ package dev.ebb.api.codec;
 import static dev.ebb.api.codec.FunctionCodec.ofPart;
 import static dev.ebb.api.codec.FunctionCodec.ofParts;
 
+import dev.ebb.api.compat.ReplayRules;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.ObjectInputStream;
+import java.io.ObjectOutputStream;
 import java.lang.reflect.Modifier;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -61,6 +67,9 @@ public record BuiltInType(
   private static final Codec<BigInteger> BIG_INTEGER =
       ofPart(Codecs.BYTE_ARRAY, BigInteger::toByteArray, BigInteger::new);
 
+  /** In the comments mode, a group of flags may have spaces and comments. */
+  private static final Pattern INLINE_FLAGS = Pattern.compile("\\([\\s#]|\\(\\?[-a-zU\\s#]");
+
   /** {@link Schema.Dynamic} values store the index, so append new types. */
   static final List<BuiltInType> ALL =
       List.of(
@@ -105,7 +114,7 @@ public record BuiltInType(
           ofTime(MonthDay.class, ofText(MonthDay::parse), MonthDay::from),
           ofTime(
               TimeZone.class,
-              ofPart(Codecs.STRING, TimeZone::getID, TimeZone::getTimeZone),
+              ofPart(Codecs.STRING, TimeCodecs::formatZone, TimeZone::getTimeZone),
               time -> TimeZone.getTimeZone(time.getZone())),
           ofImmutable(Duration.class, TimeCodecs.DURATION, Duration::ofMillis),
           ofImmutable(Period.class, ofText(Period::parse), Period::ofDays),
@@ -121,7 +130,11 @@ public record BuiltInType(
           ofImmutable(
               Pattern.class,
               ofParts(
-                  Codecs.STRING, Pattern::pattern, Codecs.INT, Pattern::flags, Pattern::compile),
+                  Codecs.STRING,
+                  Pattern::pattern,
+                  Codecs.INT,
+                  BuiltInType::findInitialFlags,
+                  Pattern::compile),
               seed -> Pattern.compile(Integer.toString(seed))),
           ofImmutable(
               OptionalInt.class,
@@ -167,7 +180,7 @@ public record BuiltInType(
           ofMutable(
               GregorianCalendar.class,
               TimeCodecs.CALENDAR,
-              seed -> GregorianCalendar.from(createTime(seed))),
+              seed -> TimeCodecs.createCalendar(createTime(seed))),
           ofMutable(
               AtomicBoolean.class,
               ofPart(Codecs.BOOLEAN, AtomicBoolean::get, AtomicBoolean::new),
@@ -259,6 +272,30 @@ public record BuiltInType(
       throw new UnsupportedTypeException("the locale " + locale, "it has no language tag");
     }
     return tag;
+  }
+
+  /**
+   * {@link Pattern#flags} includes the inline flags, which apply only from their position on. Only
+   * the serialized form has those that the pattern was compiled with.
+   */
+  @SuppressWarnings("BanSerializableRead") // It reads what it has just written.
+  private static int findInitialFlags(Pattern pattern) {
+    if (!INLINE_FLAGS.matcher(pattern.pattern()).find()
+        || KeyEncoding.isActive()
+        || ReplayRules.LOSSY_BUILT_INS.isActive()) {
+      return pattern.flags();
+    }
+    var bytes = new ByteArrayOutputStream();
+    try {
+      try (var output = new ObjectOutputStream(bytes)) {
+        output.writeObject(pattern);
+      }
+      try (var input = new ObjectInputStream(new ByteArrayInputStream(bytes.toByteArray()))) {
+        return ((Pattern) input.readObject()).flags(); // It is not compiled before its first use.
+      }
+    } catch (IOException | ClassNotFoundException e) {
+      throw new IllegalStateException("cannot copy the pattern " + pattern, e);
+    }
   }
 
   private static void writeUuid(UUID uuid, Encoder encoder) {

@@ -182,7 +182,7 @@ final class ClassFields {
     }
   }
 
-  private static List<Field> listInstanceFields(@Nullable Class<?> type) {
+  static List<Field> listInstanceFields(@Nullable Class<?> type) {
     if (type == null) {
       return List.of();
     }

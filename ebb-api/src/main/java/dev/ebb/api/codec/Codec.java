@@ -2,7 +2,7 @@ package dev.ebb.api.codec;
 
 import org.jspecify.annotations.Nullable;
 
-/** A binary encoding of {@code T}. Equal values must give equal bytes. */
+/** A binary encoding of {@code T}. Equal keys must give equal bytes. */
 public interface Codec<T extends @Nullable Object> {
   /** Appends {@code value} in a form that delimits itself. */
   void encode(T value, Encoder encoder);

@@ -57,7 +57,11 @@ final class CodecResolver {
     rootType = type;
     Codec<Object> codec = compileCodec(resolveClass(type, type.getName()));
     return compileCodec(
-        () -> fieldResolver == null ? codec : new ObjectTable.Scope(codec, codec::getSchema));
+        () ->
+            fieldResolver == null
+                ? codec
+                : new ObjectTable.Scope(
+                    codec, codec::getSchema, fieldResolver.hasAtomicReferences()));
   }
 
   /** Resolves the codec of {@code type}. Error messages name {@code location} as its use. */
@@ -170,7 +174,8 @@ final class CodecResolver {
     if (rawType == Map.class) {
       Supplier<Codec<?>> key = resolveUse(arguments[0], "a key of " + location);
       Supplier<Codec<?>> value = resolveUse(arguments[1], "a value of " + location);
-      return () -> Codecs.ofMap(key.get(), value.get());
+      // The engine's versioned formats give equal maps equal bytes.
+      return () -> new MapCodec<>(key.get(), value.get(), revision == null ? location : null);
     }
     return codecs.containsKey(rawType)
             || rawType.isRecord()

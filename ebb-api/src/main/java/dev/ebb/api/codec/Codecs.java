@@ -125,7 +125,7 @@ public final class Codecs {
    * equal bytes. It decodes to an unmodifiable map that iterates in that order.
    */
   public static <K, V> Codec<Map<K, V>> ofMap(Codec<K> keyCodec, Codec<V> valueCodec) {
-    return new ContainerCodecs.MapCodec<>(keyCodec, valueCodec);
+    return new MapCodec<>(keyCodec, valueCodec, /* path= */ null);
   }
 
   @SuppressWarnings("unchecked") // DERIVED_CODECS maps each class to a codec of that class.

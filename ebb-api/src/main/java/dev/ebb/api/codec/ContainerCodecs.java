@@ -1,13 +1,9 @@
 package dev.ebb.api.codec;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -118,45 +114,6 @@ final class ContainerCodecs {
         }
       }
       return Collections.unmodifiableList(elements);
-    }
-  }
-
-  /** Keys are distinct, so a false entry count fails at the end of the input or at a duplicate. */
-  record MapCodec<K, V>(Codec<K> keyCodec, Codec<V> valueCodec) implements Codec<Map<K, V>> {
-    @Override
-    public Schema getSchema() {
-      return new Schema.MapOf(keyCodec.getSchema(), valueCodec.getSchema());
-    }
-
-    @Override
-    public void encode(Map<K, V> map, Encoder encoder) {
-      var sortedEntries = new TreeMap<byte[], V>(Arrays::compareUnsigned);
-      map.forEach((key, value) -> sortedEntries.put(keyCodec.toByteArray(key), value));
-      if (sortedEntries.size() != map.size()) {
-        throw new IllegalArgumentException("distinct keys of a map have the same encoding");
-      }
-      encoder.writeVarLong(map.size());
-      sortedEntries.forEach(
-          (key, value) -> {
-            encoder.writeRaw(key, 0, key.length);
-            valueCodec.encode(value, encoder);
-          });
-    }
-
-    @Override
-    public Map<K, V> decode(Decoder decoder) {
-      int entryCount =
-          decoder.reserveElements(
-              Primitives.readTag(Integer.MAX_VALUE, "entry count of a map", decoder));
-      var map = new LinkedHashMap<K, V>();
-      for (int index = 0; index < entryCount; index++) {
-        K key = keyCodec.decode(decoder);
-        map.put(key, valueCodec.decode(decoder));
-        if (map.size() == index) {
-          throw new DecodingException("map has the duplicate key " + key);
-        }
-      }
-      return Collections.unmodifiableMap(map);
     }
   }
 }

@@ -1,5 +1,6 @@
 package dev.ebb.api.codec;
 
+import dev.ebb.api.compat.ReplayRules;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -75,7 +76,7 @@ record ContainerContent(
     Collection<?> items =
         valueCodec == null ? (Collection<?>) value : ((Map<?, ?>) value).entrySet();
     encoder.writeVarLong(items.size());
-    boolean comparesKeys = items instanceof Set || items instanceof PriorityQueue;
+    boolean comparesKeys = comparesKeys(items);
     if (!isUnordered(items, kind)) {
       for (Object item : items) {
         writeItem(item, comparesKeys, encoder, path);
@@ -102,8 +103,21 @@ record ContainerContent(
   }
 
   @Override
-  @SuppressWarnings("unchecked") // The container gets elements of its declared types.
   public Object readContent(int kind, int objectIndex, Decoder decoder) {
+    ObjectTable objects = ObjectTable.of(decoder);
+    int previousReferenceCount = objects.referenceCount;
+    Object container = readDeclaredContainer(kind, decoder);
+    if (objects.referenceCount != previousReferenceCount) {
+      var keys = container instanceof Map<?, ?> map ? map.keySet() : (Collection<?>) container;
+      if (comparesKeys(keys) && keys.stream().anyMatch(ContainerContent::dependsOnOtherObjects)) {
+        objects.addRefill(() -> refillContainer(container));
+      }
+    }
+    return container;
+  }
+
+  @SuppressWarnings("unchecked") // The container gets elements of its declared types.
+  private Object readDeclaredContainer(int kind, Decoder decoder) {
     if (subclass == null) {
       return readContainer(ContainerKind.fromNumber(kind, declaredType), decoder);
     }
@@ -157,12 +171,48 @@ record ContainerContent(
   private void writeItem(Object item, boolean comparesKeys, Encoder encoder, String path) {
     ObjectTable objects = ObjectTable.of(encoder);
     int previousCycleCount = objects.cycleCount;
+    int previousReachedCount = objects.reachedCycleCount;
     keyCodec.encode(getKey(item), encoder);
-    if (comparesKeys && objects.cycleCount != previousCycleCount) {
+    if (comparesKeys
+        && (objects.cycleCount != previousCycleCount
+            || (objects.reachedCycleCount != previousReachedCount
+                && dependsOnOtherObjects(getKey(item))))) {
       // The decoder would hash or compare an object whose fields are not set yet.
       throw new UnsupportedTypeException(path, "an element or a key is part of a cycle");
     }
     writeMapValue(item, encoder);
+  }
+
+  private static boolean dependsOnOtherObjects(@Nullable Object key) {
+    return key != null
+        && !ReplayRules.UNCHECKED_INDIRECT_CYCLES.isActive()
+        && !ComparedFields.areLeaves(key.getClass());
+  }
+
+  /**
+   * Hashes or sorts the keys again, once their objects are complete. Release 0.4.0 has stored the
+   * cycles that {@link #writeItem} refuses.
+   */
+  @SuppressWarnings("unchecked") // The container gets its own elements.
+  private static void refillContainer(Object container) {
+    if (container instanceof Map) {
+      var map = (Map<Object, Object>) container;
+      var keys = new ArrayList<>(map.keySet());
+      var values = new ArrayList<>(map.values());
+      map.clear();
+      for (int index = 0; index < keys.size(); index++) {
+        map.put(keys.get(index), values.get(index));
+      }
+    } else {
+      var collection = (Collection<Object>) container;
+      var elements = new ArrayList<>(collection);
+      collection.clear();
+      collection.addAll(elements);
+    }
+  }
+
+  private static boolean comparesKeys(Collection<?> items) {
+    return items instanceof Set || items instanceof PriorityQueue;
   }
 
   private void writeMapValue(Object item, Encoder encoder) {

@@ -1,5 +1,6 @@
 package dev.ebb.api.codec;
 
+import dev.ebb.api.compat.ReplayRules;
 import java.lang.reflect.Modifier;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -11,6 +12,7 @@ import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Hashtable;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -27,6 +29,8 @@ import java.util.Spliterator;
 import java.util.Stack;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.Vector;
+import java.util.WeakHashMap;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -96,6 +100,21 @@ enum ContainerKind {
         }
       };
 
+  /** Whether a class is one of the JDK's modifiable containers that no kind creates. */
+  private static final ClassValue<Boolean> IS_OTHER_MODIFIABLE =
+      new ClassValue<>() {
+        @Override
+        protected Boolean computeValue(Class<?> type) {
+          return Vector.class.isAssignableFrom(type)
+              || Hashtable.class.isAssignableFrom(type)
+              || type == WeakHashMap.class
+              || type == SET_FROM_MAP_CLASS
+              || type.getPackageName().equals("java.util.concurrent")
+              || (type.getNestHost() == Collections.class
+                  && type.getSimpleName().matches("(Synchronized|Checked).*"));
+        }
+      };
+
   private final Class<?> type;
   private final Function<Class<?>, Object> factory;
 
@@ -122,7 +141,8 @@ enum ContainerKind {
         return true;
       }
     }
-    return false;
+    return IS_OTHER_MODIFIABLE.get(container.getClass())
+        && !ReplayRules.DUPLICATED_CONCURRENT_OBJECTS.isActive();
   }
 
   /** Returns the kind in a key, which is the same for all containers that can be equal. */
@@ -152,6 +172,13 @@ enum ContainerKind {
       case Queue<?> _ -> LINKED_LIST;
       default -> LIST;
     };
+  }
+
+  /** Like {@link #classifyValue}, but without the cost of finding a linked map's mode. */
+  static boolean hasOrder(Map<?, ?> map, String path) {
+    return map instanceof LinkedHashMap
+        ? !(map instanceof UnorderedMap)
+        : !classifyMap(map, path).isUnordered();
   }
 
   /** Returns the kind in the header of a {@link Schema.ObjectOf}. */

@@ -1,8 +1,5 @@
 package dev.ebb.api.codec;
 
-import java.io.IOException;
-import java.io.InputStream;
-import java.lang.classfile.ClassFile;
 import java.lang.classfile.CodeModel;
 import java.lang.classfile.Instruction;
 import java.lang.classfile.MethodModel;
@@ -241,18 +238,8 @@ final class DerivedFieldCheck {
         || (constant.constantValue() instanceof Number number && number.doubleValue() == 0);
   }
 
-  /** A class that was generated at run time has no file. */
   private static List<MethodCode> listMethods(Class<?> type) {
-    try (InputStream file =
-        type.getResourceAsStream("/" + type.getName().replace('.', '/') + ".class")) {
-      return file == null
-          ? List.of()
-          : ClassFile.of().parse(file.readAllBytes()).methods().stream()
-              .map(DerivedFieldCheck::readMethod)
-              .toList();
-    } catch (IOException e) {
-      throw new LinkageError("cannot read the class file of " + type.getName(), e);
-    }
+    return ClassCode.readMethods(type).stream().map(DerivedFieldCheck::readMethod).toList();
   }
 
   private static MethodCode readMethod(MethodModel method) {

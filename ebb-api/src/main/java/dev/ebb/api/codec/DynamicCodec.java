@@ -13,6 +13,10 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -80,6 +84,9 @@ record DynamicCodec(String path, DynamicClasses classes) implements Codec<@Nulla
       writeTag(Tag.NULL, encoder);
       return;
     }
+    if (hasUnstoredIdentity(value)) {
+      ObjectTable.of(encoder).requireSingleUse(value, path);
+    }
     int builtInIndex = BUILT_IN_INDEXES.get(value.getClass());
     if (builtInIndex >= 0) {
       Primitives.writeTag(TAGS.size() + builtInIndex, encoder);
@@ -122,6 +129,15 @@ record DynamicCodec(String path, DynamicClasses classes) implements Codec<@Nulla
       case ADAPTED ->
           classes.findAdapter(readClass(decoder)).orElseThrow().fromStored().apply(decode(decoder));
     };
+  }
+
+  /** These are mutable and have no {@code equals}, but no header for a reference either. */
+  private static boolean hasUnstoredIdentity(Object value) {
+    return value instanceof AtomicReference
+        || value instanceof AtomicLong
+        || value instanceof AtomicInteger
+        || value instanceof AtomicBoolean
+        || value instanceof StringBuilder;
   }
 
   private void writeObject(Class<?> type, Object value, Encoder encoder) {

@@ -73,6 +73,7 @@ final class FieldCodecResolver {
   private final DynamicClasses dynamicClasses;
   private final Map<ResolvedType, Derived> derivedTypes = new HashMap<>();
   private final Set<ResolvedType> visitedClasses = new HashSet<>();
+  private boolean hasAtomicReferences;
 
   FieldCodecResolver(
       ClassHints hints, ClassLoader classLoader, Map<Class<?>, Codec<?>> customCodecs) {
@@ -99,9 +100,16 @@ final class FieldCodecResolver {
         : codec;
   }
 
-  private static Codec<Object> createRootCodec(Use root) {
+  /** Returns whether any type so far has had an {@link AtomicReference}. */
+  boolean hasAtomicReferences() {
+    return hasAtomicReferences;
+  }
+
+  private Codec<Object> createRootCodec(Use root) {
     var codec = new Lazy<>(root.codec);
-    var scope = new ObjectTable.Scope((ForwardingCodec<Object>) codec::get, root::schema);
+    var scope =
+        new ObjectTable.Scope(
+            (ForwardingCodec<Object>) codec::get, root::schema, hasAtomicReferences);
     return scope.isNeeded() ? scope : new UnscopedCodec(codec, root.schema);
   }
 
@@ -238,7 +246,13 @@ final class FieldCodecResolver {
               addAliases(hint.isHidden() ? new Hidden(use.schema) : use.schema, hint.aliases())));
       uses.add(use);
     }
-    var schema = new RecordOf(type.getName(), List.copyOf(members.values()));
+    List<Member> fields = List.copyOf(members.values());
+    var schema =
+        new RecordOf(
+            type.getName(),
+            FieldFlowCheck.findRefusal(rawClass, classFields.getFields(), path)
+                .<List<Member>>map(refusal -> new RefusedFields(fields, refusal))
+                .orElse(fields));
     Supplier<List<Codec<Object>>> codecs = () -> uses.stream().map(use -> use.codec.get()).toList();
     return rawClass.isRecord()
         ? Derived.of(schema, () -> classFields.compileRecordCodec(codecs.get()))
@@ -289,9 +303,24 @@ final class FieldCodecResolver {
   private Derived deriveWrapper(ResolvedType type, String path) {
     Use content = resolveNullableUse(type.getArgument(0), path);
     ClassHints.Adapter adapter = dynamicClasses.findAdapter(type.rawClass()).orElseThrow();
-    return Derived.of(
+    var codec =
+        new Lazy<>(
+            () ->
+                FunctionCodec.ofPart(
+                    content.codec.get(), adapter.toStored(), adapter.fromStored()));
+    if (type.rawClass() != AtomicReference.class) {
+      return Derived.of(content.schema, codec::get);
+    }
+    hasAtomicReferences = true;
+    return new Derived(
         content.schema,
-        () -> FunctionCodec.ofPart(content.codec.get(), adapter.toStored(), adapter.fromStored()));
+        usePath ->
+            new FunctionCodec<>(
+                (value, encoder) -> {
+                  ObjectTable.of(encoder).requireSingleUse(value, usePath);
+                  codec.get().encode(value, encoder);
+                },
+                decoder -> codec.get().decode(decoder)));
   }
 
   private Derived deriveContainer(ResolvedType type, String path) {

@@ -1,5 +1,6 @@
 package dev.ebb.api.codec;
 
+import dev.ebb.api.compat.ReplayRules;
 import java.lang.reflect.Field;
 import java.util.BitSet;
 import java.util.List;
@@ -18,6 +19,7 @@ final class NamedFieldsContent implements ObjectCodec.Content {
   private final ClassFields classFields;
   private final List<NamedField> fields;
   private final Codec<Object> valueCodec;
+  private final FieldFlowCheck.@Nullable Refusal refusal;
 
   NamedFieldsContent(
       Class<?> type, ClassHints hints, Function<String, Codec<Object>> codecsByPath) {
@@ -25,6 +27,9 @@ final class NamedFieldsContent implements ObjectCodec.Content {
     valueCodec = codecsByPath.apply(type.getSimpleName());
     classFields = new ClassFields(type, field -> hints.storesTransientField(type, field));
     classFields.checkDerivedFields(type.getSimpleName());
+    refusal =
+        FieldFlowCheck.findRefusal(type, classFields.getFields(), type.getSimpleName())
+            .orElse(null);
     fields =
         classFields.getFields().stream()
             .map(
@@ -49,6 +54,9 @@ final class NamedFieldsContent implements ObjectCodec.Content {
   @Override
   @SuppressWarnings("NullAway") // Each codec accepts null.
   public void writeContent(Object value, int kind, Encoder encoder, String path) {
+    if (refusal != null && !ReplayRules.UNCHECKED_FIELD_UPDATES.isActive()) {
+      throw refusal.createException();
+    }
     encoder.writeVarLong(fields.size());
     for (NamedField each : fields) {
       Codecs.STRING.encode(each.field.getName(), encoder);

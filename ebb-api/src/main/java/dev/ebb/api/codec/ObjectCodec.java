@@ -55,12 +55,10 @@ record ObjectCodec(String path, Content content, Codec<Object> subclassCodec)
     ObjectTable objects = ObjectTable.of(encoder);
     ObjectTable.Entry earlier = objects.findEntry(value, content);
     if (earlier != null) {
-      if (!earlier.isComplete) {
-        if (!content.allowsCycles()) {
-          throw new UnsupportedTypeException(path, "the collection or array contains itself");
-        }
-        objects.cycleCount++;
+      if (!earlier.isComplete && !content.allowsCycles()) {
+        throw new UnsupportedTypeException(path, "the collection or array contains itself");
       }
+      objects.countReference(earlier);
       Primitives.writeInt(-objects.getDistance(earlier), encoder);
       return;
     }
@@ -72,8 +70,9 @@ record ObjectCodec(String path, Content content, Codec<Object> subclassCodec)
     } else {
       ObjectTable.Entry entry =
           objects.addEntry(content.hasIdentity(value) ? value : null, content);
+      int previousCycleCount = objects.reachedCycleCount;
       content.writeContent(value, kind, encoder, path);
-      entry.isComplete = true;
+      objects.completeEntry(entry, previousCycleCount);
     }
   }
 

@@ -1,9 +1,12 @@
 package dev.ebb.api.codec;
 
+import dev.ebb.api.compat.ReplayRules;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +25,10 @@ final class ObjectTable {
   static final class Entry {
     final int index;
     boolean isComplete;
+
+    /** The outermost object that was incomplete when a part of this one referred to it. */
+    @Nullable Entry cycleRoot;
+
     private final @Nullable Object value;
     private final Object codec;
 
@@ -35,8 +42,13 @@ final class ObjectTable {
     }
   }
 
-  /** Gives the outermost of nested codecs a table. */
-  record Scope(Codec<Object> codec, Supplier<Schema> schema) implements Codec<Object> {
+  /**
+   * Gives the outermost of nested codecs a table.
+   *
+   * @param hasAtomicReferences whether those use the table, which the schema does not show
+   */
+  record Scope(Codec<Object> codec, Supplier<Schema> schema, boolean hasAtomicReferences)
+      implements Codec<Object> {
     @Override
     public void encode(Object value, Encoder encoder) {
       ObjectTable outer = encoder.objects;
@@ -58,7 +70,12 @@ final class ObjectTable {
         decoder.objects = new ObjectTable(/* isKey= */ false, /* isSharing= */ true, 0);
       }
       try {
-        return codec.decode(decoder);
+        Object value = codec.decode(decoder);
+        List<Runnable> refills = outer == null ? of(decoder).refills : null;
+        if (refills != null) {
+          refills.forEach(Runnable::run);
+        }
+        return value;
       } finally {
         decoder.objects = outer;
       }
@@ -66,15 +83,16 @@ final class ObjectTable {
 
     /** Returns false if no codec within uses the table. */
     boolean isNeeded() {
-      return getSchema()
-          .streamParts()
-          .anyMatch(
-              part ->
-                  part instanceof Schema.ObjectOf
-                      || part instanceof Schema.Dynamic
-                      || part instanceof Schema.Reference
-                      || part instanceof Schema.Document
-                      || part instanceof Schema.Opaque);
+      return hasAtomicReferences
+          || getSchema()
+              .streamParts()
+              .anyMatch(
+                  part ->
+                      part instanceof Schema.ObjectOf
+                          || part instanceof Schema.Dynamic
+                          || part instanceof Schema.Reference
+                          || part instanceof Schema.Document
+                          || part instanceof Schema.Opaque);
     }
 
     @Override
@@ -88,6 +106,16 @@ final class ObjectTable {
 
   /** Counts the references to objects that were incomplete. */
   int cycleCount;
+
+  /** Also counts the references to complete objects that reach an incomplete one. */
+  int reachedCycleCount;
+
+  /** Counts the references that have been decoded. */
+  int referenceCount;
+
+  private @Nullable Entry cycleRoot;
+  private @Nullable List<Runnable> refills;
+  private @Nullable Set<Object> unshareableObjects;
 
   private final List<@Nullable Object> decodedObjects = new ArrayList<>();
   private @Nullable IdentityHashMap<Object, Entry> entries;
@@ -142,6 +170,52 @@ final class ObjectTable {
     return entry;
   }
 
+  void countReference(Entry target) {
+    cycleCount += target.isComplete ? 0 : 1;
+    Entry reached = target;
+    while (reached != null && reached.isComplete) {
+      reached = reached.cycleRoot;
+    }
+    if (reached != null) {
+      reachedCycleCount++;
+      if (cycleRoot == null || cycleRoot.isComplete || reached.index < cycleRoot.index) {
+        cycleRoot = reached;
+      }
+    }
+  }
+
+  /** {@code previousCount} is the {@link #reachedCycleCount} before the object's content. */
+  void completeEntry(Entry entry, int previousCount) {
+    entry.isComplete = true;
+    if (reachedCycleCount != previousCount && cycleRoot != null && !cycleRoot.isComplete) {
+      entry.cycleRoot = cycleRoot;
+    }
+  }
+
+  /** Refuses the second use of a mutable object whose encoding has no room for a reference. */
+  void requireSingleUse(Object value, String path) {
+    if (!isSharing || ReplayRules.DUPLICATED_CONCURRENT_OBJECTS.isActive()) {
+      return;
+    }
+    if (unshareableObjects == null) {
+      unshareableObjects = Collections.newSetFromMap(new IdentityHashMap<>(4));
+    }
+    if (!unshareableObjects.add(value)) {
+      throw new UnsupportedTypeException(
+          path,
+          "the value holds this %s twice".formatted(value.getClass().getSimpleName()),
+          "share an object of your own class that holds it");
+    }
+  }
+
+  /** Runs {@code refill} once all objects of the value are decoded. */
+  void addRefill(Runnable refill) {
+    if (refills == null) {
+      refills = new ArrayList<>();
+    }
+    refills.add(refill);
+  }
+
   int getDistance(Entry entry) {
     return writtenCount - entry.index;
   }
@@ -162,6 +236,7 @@ final class ObjectTable {
   }
 
   Object getObject(int distance) {
+    referenceCount++;
     int index = decodedObjects.size() - distance;
     Object value = index >= 0 && distance > 0 ? decodedObjects.get(index) : null;
     if (value == null) {

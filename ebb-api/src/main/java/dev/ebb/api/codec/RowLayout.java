@@ -106,7 +106,10 @@ public final class RowLayout {
       case ObjectTable.Scope scope ->
           wrapCodec(
               deriveCodec(scope.codec(), schema),
-              row -> scope.isNeeded() ? new ObjectTable.Scope(row, scope.schema()) : row);
+              row ->
+                  scope.isNeeded()
+                      ? new ObjectTable.Scope(row, scope.schema(), scope.hasAtomicReferences())
+                      : row);
       case ContainerCodecs.NonNullCodec<?> nonNull ->
           wrapCodec(
               deriveCodec(nonNull.codec(), schema),

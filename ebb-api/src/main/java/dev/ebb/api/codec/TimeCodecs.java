@@ -3,6 +3,7 @@ package dev.ebb.api.codec;
 import static dev.ebb.api.codec.FunctionCodec.ofPart;
 import static dev.ebb.api.codec.FunctionCodec.ofParts;
 
+import dev.ebb.api.compat.ReplayRules;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -14,6 +15,7 @@ import java.time.YearMonth;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
+import java.util.Date;
 import java.util.GregorianCalendar;
 import java.util.TimeZone;
 
@@ -70,11 +72,49 @@ final class TimeCodecs {
   static final Codec<GregorianCalendar> CALENDAR =
       new FunctionCodec<>(TimeCodecs::writeCalendar, TimeCodecs::readCalendar);
 
+  private static final long DEFAULT_GREGORIAN_CHANGE_MS =
+      Instant.parse("1582-10-15T00:00:00Z").toEpochMilli();
+
+  /** It is no day of the week, which follows otherwise. */
+  private static final byte GREGORIAN_CHANGE_MARKER = -1;
+
   private TimeCodecs() {}
 
+  /** Returns the id of {@code zone}, or throws if that would be decoded with other rules. */
+  static String formatZone(TimeZone zone) {
+    TimeZone decoded = TimeZone.getTimeZone(zone.getID());
+    if (!(decoded.getID().equals(zone.getID()) && decoded.hasSameRules(zone))
+        && !ReplayRules.LOSSY_BUILT_INS.isActive()) {
+      throw new UnsupportedTypeException(
+          "the time zone " + zone.getID(),
+          "its id does not select its rules",
+          "create it with TimeZone.getTimeZone, or use a ZoneId");
+    }
+    return zone.getID();
+  }
+
+  /**
+   * Returns a calendar with the default Gregorian change, unlike {@link GregorianCalendar#from}.
+   */
+  static GregorianCalendar createCalendar(ZonedDateTime time) {
+    GregorianCalendar calendar = GregorianCalendar.from(time);
+    calendar.setGregorianChange(new Date(DEFAULT_GREGORIAN_CHANGE_MS));
+    return calendar;
+  }
+
   private static void writeCalendar(GregorianCalendar calendar, Encoder encoder) {
-    Codecs.STRING.encode(calendar.getTimeZone().getID(), encoder);
+    long changeMs = calendar.getGregorianChange().getTime();
+    // A key's bytes must never change.
+    boolean storesChange =
+        changeMs != DEFAULT_GREGORIAN_CHANGE_MS
+            && !KeyEncoding.isActive()
+            && !ReplayRules.LOSSY_BUILT_INS.isActive();
+    Codecs.STRING.encode(formatZone(calendar.getTimeZone()), encoder);
     Primitives.writeBoolean(calendar.isLenient(), encoder);
+    if (storesChange) {
+      encoder.writeByte(GREGORIAN_CHANGE_MARKER);
+      encoder.writeLong(changeMs);
+    }
     encoder.writeByte(calendar.getFirstDayOfWeek());
     encoder.writeByte(calendar.getMinimalDaysInFirstWeek());
     encoder.writeSignedVarLong(calendar.getTimeInMillis());
@@ -83,6 +123,9 @@ final class TimeCodecs {
   private static GregorianCalendar readCalendar(Decoder decoder) {
     var calendar = new GregorianCalendar(TimeZone.getTimeZone(Codecs.STRING.decode(decoder)));
     calendar.setLenient(Primitives.readBoolean(decoder));
+    if (decoder.trySkipByte(GREGORIAN_CHANGE_MARKER)) {
+      calendar.setGregorianChange(new Date(decoder.readLong()));
+    }
     calendar.setFirstDayOfWeek(decoder.readByte());
     calendar.setMinimalDaysInFirstWeek(decoder.readByte());
     calendar.setTimeInMillis(decoder.readSignedVarLong());

@@ -16,6 +16,30 @@ public enum ReplayRules {
   /** A default value with only constant fields is copied, which breaks a comparison with ==. */
   COPIED_CONSTANT_DEFAULTS(Revision.V2, Revision.V2),
 
+  /**
+   * A record's map encodes each key with an object table of its own, but decodes it with the
+   * enclosing one.
+   */
+  MISCOUNTED_MAP_KEYS(Revision.V4),
+
+  /** A record's map is sorted by its encoded keys, whatever its own order and comparator. */
+  RESORTED_RECORD_MAPS(Revision.V4),
+
+  /** A set or a map may hash an element that refers to an object whose fields are not set yet. */
+  UNCHECKED_INDIRECT_CYCLES(Revision.V4),
+
+  /**
+   * A pattern's inline flags apply to all of it, a time zone keeps only its id, and a calendar
+   * loses its Gregorian change.
+   */
+  LOSSY_BUILT_INS(Revision.V4),
+
+  /** A synchronized, concurrent or atomic object that a value holds twice is decoded as two. */
+  DUPLICATED_CONCURRENT_OBJECTS(Revision.V4),
+
+  /** The class of an untyped value may have a field that its methods update and its codec loses. */
+  UNCHECKED_FIELD_UPDATES(Revision.V4),
+
   // JSON
 
   /** JSON is read and written by Jackson's unmodified mapper. */
@@ -47,6 +71,9 @@ public enum ReplayRules {
 
   /** The unwrapped fields and the type ids that the first two releases have stored are misread. */
   MISREAD_EARLIER_JSON(Revision.V3),
+
+  /** A message has the properties of a {@code Bytes} or a {@code BitSet}, and not its content. */
+  BINARY_VALUES_AS_BEANS(Revision.V3, Revision.V4),
 
   // Stored keys
 

@@ -54,13 +54,16 @@ public final class PipelineOptions {
     }
     // A coordinator that joins an existing cluster needs no pipeline.
     PipelineSource.Draft draft =
-        new MetadataStore(store).hasCluster() ? null : draftFirstVersion(maxWorkers);
+        new MetadataStore(store).hasCluster()
+            ? null
+            : draftFirstVersion(maxWorkers, /* isNew= */ true);
     // A coordinator with an empty disk may yet join a cluster whose store is not mounted.
     return () -> {
       try {
         StoreOwner.CLUSTER.claimStore(store);
         return new ClusterSeed(
-            (draft != null ? draft : draftFirstVersion(maxWorkers)).storeContents(store));
+            (draft != null ? draft : draftFirstVersion(maxWorkers, /* isNew= */ true))
+                .storeContents(store));
       } catch (IOException failure) {
         throw new ConfigurationException("cannot write to --store: " + failure, failure);
       }
@@ -75,7 +78,8 @@ public final class PipelineOptions {
     if (cluster.deployment().getVersion() > 1) {
       LOG.info("{}", describeResumedVersion(cluster.deployment().getVersion()));
     } else if (cluster.candidate() == null && !code.isEmpty()) {
-      checkResumable(cluster.deployment(), draftFirstVersion(maxWorkers).deployment());
+      checkResumable(
+          cluster.deployment(), draftFirstVersion(maxWorkers, /* isNew= */ false).deployment());
     }
   }
 
@@ -94,7 +98,7 @@ public final class PipelineOptions {
         + " from 'ebb deploy', and ignores --pipeline, --jar and --param";
   }
 
-  private PipelineSource.Draft draftFirstVersion(int maxWorkers) throws IOException {
+  private PipelineSource.Draft draftFirstVersion(int maxWorkers, boolean isNew) throws IOException {
     if (shardCount != null && shardCount < 1) {
       throw new ConfigurationException("--shards must be at least 1, but is " + shardCount);
     }
@@ -105,7 +109,7 @@ public final class PipelineOptions {
     }
     ShardCounts counts =
         partitionCount != null ? new ShardCounts(count, partitionCount) : ShardCounts.of(count);
-    return code.createDraft(!isChainingDisabled, source -> source.draftFirstVersion(counts));
+    return code.createDraft(!isChainingDisabled, source -> source.draftFirstVersion(counts, isNew));
   }
 
   private static void checkEqual(String subject, Object stored, Object given) {

@@ -4,6 +4,7 @@ import dev.ebb.api.InvalidPipelineException;
 import dev.ebb.api.Stage;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Encoder;
+import dev.ebb.api.codec.RefusedFields;
 import dev.ebb.api.codec.UnsupportedTypeException;
 import dev.ebb.api.compat.LegacyForm;
 import dev.ebb.api.state.BlobState;
@@ -28,19 +29,16 @@ public final class CodecValidator {
     }
     for (Stage stage : stages) {
       String subject = (stage.isTopic() ? "topic '" : "stage '") + stage.name() + "'";
-      stage
-          .inputs()
-          .forEach(input -> requireSupport("the input of " + subject, input.codec()::getSchema));
+      stage.inputs().forEach(input -> validateCodec("the input of " + subject, input.codec()));
       if (stage.keyType() != null) {
         validateKey("the key of " + subject, stage.keyType().codec());
       }
       switch (stage.operation()) {
         case Stage.KeyedProcess(var function) ->
             StateFinder.findDescriptors(function).forEach(state -> validateState(state, subject));
-        case Stage.AsyncMap async ->
-            requireSupport("the result of " + subject, async.codec()::getSchema);
+        case Stage.AsyncMap async -> validateCodec("the result of " + subject, async.codec());
         case Stage.Lookup lookup ->
-            requireSupport("the table of " + subject, lookup.updates().codec()::getSchema);
+            validateCodec("the table of " + subject, lookup.updates().codec());
         default -> {}
       }
     }
@@ -49,18 +47,19 @@ public final class CodecValidator {
   private static void validateState(Object descriptor, String stage) {
     UnaryOperator<String> subjects = name -> "state '" + name + "' of " + stage;
     switch (descriptor) {
-      case ValueState.Descriptor<?> value ->
-          requireSupport(subjects.apply(value.name()), () -> encodeDefault(value));
-      case ListState.Descriptor<?> list ->
-          requireSupport(subjects.apply(list.name()), list.codec()::getSchema);
+      case ValueState.Descriptor<?> value -> {
+        validateCodec(subjects.apply(value.name()), value.codec());
+        requireSupport(subjects.apply(value.name()), () -> encodeDefault(value));
+      }
+      case ListState.Descriptor<?> list -> validateCodec(subjects.apply(list.name()), list.codec());
       case MapState.Descriptor<?, ?> map -> {
         validateKey("the key of " + subjects.apply(map.name()), map.keyCodec());
-        requireSupport(subjects.apply(map.name()), map.valueCodec()::getSchema);
+        validateCodec(subjects.apply(map.name()), map.valueCodec());
       }
       case SortedMapState.Descriptor<?, ?> map -> {
         requireSupport(
             subjects.apply(map.name()), () -> OrderedEncoding.of(map.keyCodec().getSchema()));
-        requireSupport(subjects.apply(map.name()), map.valueCodec()::getSchema);
+        validateCodec(subjects.apply(map.name()), map.valueCodec());
       }
       case BlobState.Descriptor<?> blobs ->
           validateKey("the key of " + subjects.apply(blobs.name()), blobs.nameCodec());
@@ -80,11 +79,15 @@ public final class CodecValidator {
   }
 
   private static void validateKey(String subject, Codec<?> codec) {
-    requireSupport(subject, codec::getSchema);
+    validateCodec(subject, codec);
     Optional<String> problem = ProbeTimeout.callWithTimeout(() -> KeyCodecCheck.findProblem(codec));
     if (problem.isPresent()) {
       throw new InvalidPipelineException(subject + ": " + problem.get());
     }
+  }
+
+  private static void validateCodec(String subject, Codec<?> codec) {
+    requireSupport(subject, () -> RefusedFields.checkCodec(codec));
   }
 
   private static void requireSupport(String subject, Runnable codecUse) {

@@ -8,6 +8,7 @@ import dev.ebb.api.codec.KeyEncoding;
 import dev.ebb.api.codec.Schema;
 import dev.ebb.runtime.schema.Schemas;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Adapts a pipeline's codecs for use in the store's keys. */
@@ -33,12 +34,17 @@ public final class KeyCodecs {
 
   /** Returns a codec that encodes as {@link KeyEncoding} requires. */
   public static <K> Codec<K> toCanonical(Codec<K> codec) {
-    boolean hasObjects =
-        codec
-            .getSchema()
-            .streamParts()
-            .anyMatch(part -> part instanceof Schema.ObjectOf || part instanceof Schema.Dynamic);
-    return hasObjects || mayUseFormat(codec) ? new CanonicalCodec<>(codec) : codec;
+    return codec.getSchema().streamParts().anyMatch(KeyCodecs::hasKeyForm) || mayUseFormat(codec)
+        ? new CanonicalCodec<>(codec)
+        : codec;
+  }
+
+  /** Returns whether {@code part} may have other bytes in a key than in a value. */
+  private static boolean hasKeyForm(Schema part) {
+    return part instanceof Schema.ObjectOf
+        || part instanceof Schema.Dynamic
+        || part instanceof Schema.MapOf
+        || part.equals(new Schema.BuiltIn(Pattern.class.getName()));
   }
 
   /** See {@link Schemas#mayUseFormat}. */

@@ -3,6 +3,7 @@ package dev.ebb.runtime.schema;
 import dev.ebb.api.codec.BuiltInType;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.DecodingException;
+import dev.ebb.api.codec.MapHeader;
 import dev.ebb.api.codec.RowLayout;
 import dev.ebb.api.codec.Schema;
 import dev.ebb.api.codec.Schema.Annotated;
@@ -89,8 +90,10 @@ public final class DatumReader {
       case NullableOf(Schema value) ->
           input.readByte() == 0 ? Datum.Sequence.EMPTY : Datum.Sequence.of(readValue(value));
       case ListOf(Schema element) -> readSequence(input.readLength(), _ -> readElement(element));
-      case MapOf(Schema key, Schema value) ->
-          readSequence(readEntryCount(), _ -> Datum.Sequence.of(readValue(key), readValue(value)));
+      case MapOf map -> {
+        long header = input.readVarLong();
+        yield readEntries(map, MapHeader.getEntryCount(header), MapHeader.sharesKeys(header));
+      }
       case ObjectOf object -> readInstance(object, this::readValue);
       case BuiltIn builtIn -> new Datum.Leaf(BuiltInType.of(builtIn).codec().decode(input));
       case Dynamic dynamic -> readVariant(dynamic.getVariants().variants());
@@ -132,12 +135,16 @@ public final class DatumReader {
   }
 
   /** Keys are distinct, so at most one entry has an empty encoding. */
-  private int readEntryCount() {
-    long entryCount = input.readVarLong();
+  private Datum readEntries(MapOf map, long entryCount, boolean sharesKeys) {
     if (entryCount < 0 || entryCount > input.getRemaining() + 1L) {
       throw new DecodingException(entryCount + " entries exceed the remaining bytes");
     }
-    return (int) entryCount;
+    return readSequence(
+        (int) entryCount,
+        _ -> {
+          DatumReader keyReader = sharesKeys ? this : new DatumReader(root, input);
+          return Datum.Sequence.of(keyReader.readValue(map.key()), readValue(map.value()));
+        });
   }
 
   private Datum readInstance(ObjectOf schema, Function<Schema, Datum> contentReader) {
@@ -150,7 +157,11 @@ public final class DatumReader {
     }
     var instance = new Datum.Instance(header, Datum.Sequence.EMPTY);
     instances.add(instance);
-    instance.content = contentReader.apply(instance.getContentSchema(schema));
+    Schema content = instance.getContentSchema(schema);
+    instance.content =
+        content instanceof MapOf map
+            ? readEntries(map, input.readVarLong(), /* sharesKeys= */ true)
+            : contentReader.apply(content);
     return instance;
   }
 

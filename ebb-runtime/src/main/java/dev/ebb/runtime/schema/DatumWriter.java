@@ -3,6 +3,7 @@ package dev.ebb.runtime.schema;
 import dev.ebb.api.codec.BuiltInType;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Encoder;
+import dev.ebb.api.codec.MapHeader;
 import dev.ebb.api.codec.Schema;
 import dev.ebb.api.codec.Schema.Annotated;
 import dev.ebb.api.codec.Schema.BuiltIn;
@@ -18,6 +19,7 @@ import dev.ebb.api.codec.Schema.RecordOf;
 import dev.ebb.api.codec.Schema.Reference;
 import dev.ebb.api.codec.Schema.Scalar;
 import dev.ebb.api.codec.Schema.UnionOf;
+import dev.ebb.api.compat.ReplayRules;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -58,12 +60,11 @@ final class DatumWriter {
         }
       }
       case ListOf(Schema element) -> writeElements(element, datum.getParts());
-      case MapOf(Schema key, Schema value) -> {
-        output.writeVarLong(datum.getParts().size());
-        for (Datum entry : datum.getParts()) {
-          writeValue(key, entry.getParts().getFirst());
-          writeValue(value, entry.getParts().getLast());
-        }
+      case MapOf map -> {
+        boolean sharesKeys =
+            MapHeader.hasObjects(map.key()) && !ReplayRules.MISCOUNTED_MAP_KEYS.isActive();
+        MapHeader.writeHeader(datum.getParts().size(), sharesKeys, output);
+        writeEntries(map, datum.getParts());
       }
       case ObjectOf object -> writeInstance(object, (Datum.Instance) datum);
       case BuiltIn builtIn ->
@@ -101,6 +102,13 @@ final class DatumWriter {
     }
   }
 
+  private void writeEntries(MapOf map, List<Datum> entries) {
+    for (Datum entry : entries) {
+      writeValue(map.key(), entry.getParts().getFirst());
+      writeValue(map.value(), entry.getParts().getLast());
+    }
+  }
+
   private void writeInstance(ObjectOf schema, Datum.Instance instance) {
     int instanceCount = indexesByInstance.size();
     Integer earlierIndex = indexesByInstance.putIfAbsent(instance, instanceCount);
@@ -113,7 +121,13 @@ final class DatumWriter {
         output.writeSignedVarLong(ObjectOf.CONVERTED_KIND);
         output.writeBytes(Bytes.wrap(instance.addedFields.toByteArray()));
       }
-      writeValue(instance.getContentSchema(schema), instance.content);
+      Schema content = instance.getContentSchema(schema);
+      if (content instanceof MapOf map) {
+        output.writeVarLong(instance.content.getParts().size());
+        writeEntries(map, instance.content.getParts());
+      } else {
+        writeValue(content, instance.content);
+      }
     }
   }
 }

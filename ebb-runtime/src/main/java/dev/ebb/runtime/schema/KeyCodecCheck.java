@@ -19,8 +19,16 @@ import dev.ebb.api.codec.Schema.Opaque;
 import dev.ebb.api.codec.Schema.RecordOf;
 import dev.ebb.api.codec.Schema.Scalar;
 import dev.ebb.api.codec.Schema.UnionOf;
+import java.math.BigDecimal;
+import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.OffsetDateTime;
+import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -114,26 +122,35 @@ public final class KeyCodecCheck {
           IntStream.range(0, fields.size())
               .boxed()
               .flatMap(
-                  index ->
-                      varyPart(
-                          fields.get(index).schema(),
-                          datum,
-                          index,
-                          path + "." + fields.get(index).name()));
+                  index -> {
+                    String fieldPath = path + "." + fields.get(index).name();
+                    return Stream.concat(
+                        varyPart(fields.get(index).schema(), datum, index, fieldPath),
+                        swapFields(fields, datum, index, fieldPath));
+                  });
       case NullableOf(Schema value) when !datum.getParts().isEmpty() ->
           varyPart(value, datum, 0, path);
       case ListOf(Schema element) when !datum.getParts().isEmpty() ->
           varyPart(element, datum, 0, path);
-      case MapOf _ -> Stream.of(new Variation(path, Datum.Sequence.EMPTY));
+      case MapOf(Schema key, Schema value) -> {
+        var entry = new RecordOf("", List.of(new Member("key", key), new Member("value", value)));
+        yield Stream.concat(
+            Stream.of(new Variation(path, Datum.Sequence.EMPTY)), varyPart(entry, datum, 0, path));
+      }
       case ObjectOf(_, Schema content) when datum instanceof Datum.Instance instance ->
           streamVariations(content, instance.content, path)
               .map(each -> each.wrapDatum(part -> new Datum.Instance(instance.kind, part)));
       case UnionOf(_, List<Member> variants) -> varyVariant(variants, (Datum.Variant) datum, path);
       case BuiltIn type ->
-          Stream.of(
-              new Variation(path, new Datum.Leaf(BuiltInType.of(type).sampleFactory().apply(0))));
-      case Scalar _ ->
-          Stream.of(new Variation(path, new Datum.Leaf(varyScalar(((Datum.Leaf) datum).value()))));
+          Stream.concat(
+                  Stream.of(BuiltInType.of(type).sampleFactory().apply(0)),
+                  streamEquivalents(((Datum.Leaf) datum).value()))
+              .map(value -> new Variation(path, new Datum.Leaf(value)));
+      case Scalar _ -> {
+        Object value = ((Datum.Leaf) datum).value();
+        yield Stream.concat(Stream.of(varyScalar(value)), streamEquivalents(value))
+            .map(each -> new Variation(path, new Datum.Leaf(each)));
+      }
       default -> Stream.empty();
     };
   }
@@ -157,6 +174,48 @@ public final class KeyCodecCheck {
             .stream(),
         streamVariations(variants.get(variant.tag()).schema(), variant.value(), path)
             .map(each -> each.wrapDatum(value -> new Datum.Variant(variant.tag(), value))));
+  }
+
+  /** An unordered pair equals the pair with its fields swapped. */
+  private static Stream<Variation> swapFields(
+      List<Member> fields, Datum record, int index, String path) {
+    return IntStream.range(index + 1, fields.size())
+        .filter(other -> fields.get(other).schema().equals(fields.get(index).schema()))
+        .limit(1)
+        .mapToObj(
+            other -> {
+              var parts = new ArrayList<>(record.getParts());
+              Collections.swap(parts, index, other);
+              return new Variation(path, new Datum.Sequence(parts));
+            });
+  }
+
+  /** Returns the other forms of {@code value} that a class's {@code equals} may take for it. */
+  private static Stream<?> streamEquivalents(Object value) {
+    return switch (value) {
+      case Bytes bytes -> {
+        String text = bytes.decodeUtf8();
+        yield Stream.of(
+                text.toUpperCase(Locale.ROOT),
+                text + " ",
+                " " + text,
+                text + "/",
+                "0" + text,
+                text.replace("-", ""),
+                text.replaceFirst("[a-z]", "$0\u0301"))
+            .map(Bytes::encodeUtf8);
+      }
+      case BigDecimal number -> Stream.of(number.setScale(number.scale() + 1));
+      case Double number -> Stream.of(Math.nextUp(number));
+      case Float number -> Stream.of(Math.nextUp(number));
+      case Instant time -> Stream.of(time.plusNanos(1));
+      case LocalDateTime time -> Stream.of(time.plusNanos(1));
+      case OffsetDateTime time ->
+          Stream.of(time.plusNanos(1), time.withOffsetSameInstant(ZoneOffset.MIN));
+      case ZonedDateTime time ->
+          Stream.of(time.plusNanos(1), time.withZoneSameInstant(ZoneOffset.MIN));
+      default -> Stream.empty();
+    };
   }
 
   private static Object varyScalar(Object value) {

@@ -9,12 +9,14 @@ import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.DecodingException;
 import dev.ebb.api.codec.Schema;
+import dev.ebb.api.compat.Revision;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -55,6 +57,26 @@ final class FieldConversionTest {
 
     final class Click implements Event {
       @Nullable String page;
+    }
+  }
+
+  @Test
+  void keepsSharedValuesOfARecordsMapWithObjectsInItsKeys() {
+    record Before(Map<Set<Integer>, StringBuilder> plans) {}
+    record After(Map<Set<Integer>, StringBuilder> plans, int added) {}
+    var basic = new StringBuilder("basic");
+    var value =
+        new Before(
+            Map.of(Set.of(1), basic, Set.of(2), new StringBuilder("premium"), Set.of(3), basic));
+    Codec<Before> before = Codecs.ofRecord(Before.class);
+
+    for (Revision writer : List.of(Revision.V4, Revision.LATEST)) {
+      var input = new Decoder(Bytes.wrap(writer.call(() -> before.toByteArray(value))));
+      After converted =
+          SchemaConversion.createReader(before.getSchema(), Codecs.ofRecord(After.class))
+              .apply(input);
+
+      assertThat(converted.plans).hasToString("{[1]=basic, [2]=premium, [3]=basic}");
     }
   }
 
