@@ -7,6 +7,7 @@ import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Lazy;
 import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.json.compat.LegacyJson;
+import dev.ebb.json.jackson.BinaryForm;
 import dev.ebb.json.jackson.Binding;
 import dev.ebb.json.jackson.Bindings;
 import dev.ebb.json.jackson.ContainerOrder;
@@ -125,7 +126,8 @@ public final class Json {
       Map<Class<?>, Codec<?>> fieldCodecs) {
     var messages =
         new Bindings<>(
-            () -> new Binding<>(type, createMessageMapper(type, messageMapper), messageMapper));
+            () -> new Binding<>(type, createMessageMapper(type, messageMapper), messageMapper),
+            ReplayRules.BINARY_VALUES_AS_BEANS);
     Function<Bytes, @Nullable T> directParser =
         json -> directReader == null ? null : type.cast(DirectReaders.tryRead(directReader, json));
     Supplier<Codec<T>> legacyCodec = LegacyJson.createFactory(type, mapper, directParser, isUnion);
@@ -150,6 +152,9 @@ public final class Json {
           ContainerOrder.createModule(type, /* isStored= */ false),
           TimePatterns.createModule(/* isStored= */ false, base),
           Integers.createByteRangeModule());
+      if (!ReplayRules.BINARY_VALUES_AS_BEANS.isActive()) {
+        builder.addModules(BinaryForm.createModules());
+      }
     }
     return ExactValues.configure(builder).build();
   }

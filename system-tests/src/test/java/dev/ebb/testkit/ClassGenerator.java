@@ -10,12 +10,21 @@ import java.util.stream.Stream;
  * annotations. Each class has a method {@code create(Random)} that returns a random instance.
  */
 final class ClassGenerator {
-  /** A type, and an expression for a random value of it. */
-  record GeneratedType(String name, String expression, boolean isSupported) {}
+  /**
+   * A type, and an expression for a random value of it.
+   *
+   * @param needsJsonFormat whether it has a generic record or a JSON node
+   */
+  record GeneratedType(
+      String name, String expression, boolean isSupported, boolean needsJsonFormat) {}
+
+  /** Starts the keys of the maps whose order must be kept. */
+  static final String ORDERED_KEY_PREFIX = "ordered";
 
   private static final String TIME =
       "Instant.ofEpochSecond(random.nextInt(), random.nextInt(1_000_000_000))";
   private static final String TEXT = "\"t\" + random.nextInt(99)";
+  private static final String ORDERED_KEY = "\"" + ORDERED_KEY_PREFIX + "\" + random.nextInt(200)";
   private static final String DAY = "DayOfWeek.of(random.nextInt(1, 8))";
 
   /** Each entry has a type, then an expression. */
@@ -39,6 +48,12 @@ final class ClassGenerator {
           List.of("Date", "java.sql.Timestamp.from(" + TIME + ")"),
           List.of("BigDecimal", "BigDecimal.valueOf(random.nextInt(9) * 100, random.nextInt(4))"),
           List.of("Number", "Float.valueOf(random.nextFloat())"),
+          List.of("Bytes", "createSlice(random)"),
+          List.of("BitSet", "BitSet.valueOf(random.longs(2).toArray())"),
+          List.of("String", "\"x\".repeat(drawCount(random) * random.nextInt(1, 3))"),
+          List.of("List<Integer>", "random.ints(drawCount(random)).boxed().toList()"),
+          List.of("Character.UnicodeScript", "Character.UnicodeScript.values()[drawCount(random)]"),
+          List.of("SharedCells", "SharedCells.create(random)"),
           List.of("UUID", "new UUID(random.nextLong(), 1)"),
           List.of("double[]", "random.doubles(2).toArray()"),
           List.of("EnumSet<DayOfWeek>", "EnumSet.of(" + DAY + ")"),
@@ -66,7 +81,10 @@ final class ClassGenerator {
               "Map.copyOf(fill(new HashMap<String, #T>(), random, () -> " + TEXT + ", () -> #E))"),
           List.of(
               "Map<String, #T>",
-              "fill(new LinkedHashMap<String, #T>(), random, () -> " + TEXT + ", () -> #E)"),
+              "fill(new LinkedHashMap<String, #T>(), random, () -> " + ORDERED_KEY + ", () -> #E)"),
+          List.of(
+              "Map<String, #T>",
+              "fill(new TreeMap<String, #T>(), random, () -> " + ORDERED_KEY + ", () -> #E)"),
           List.of("Optional<#T>", "Optional.<#T>of(#E).filter(_ -> random.nextBoolean())"),
           List.of("Box<#T>", "new Box<#T>(#E)"),
           List.of("Object", "#E"));
@@ -88,15 +106,49 @@ final class ClassGenerator {
   private static final String HEADER =
       """
       import com.fasterxml.jackson.annotation.*;
+      import dev.ebb.api.codec.Bytes;
       import java.math.*;
       import java.time.*;
       import java.util.*;
       import java.util.function.*;
+      import org.jspecify.annotations.Nullable;
       import tools.jackson.databind.JsonNode;
       import tools.jackson.databind.node.JsonNodeFactory;
 
       public final class Generated {
         public record Box<T>(T value) {}
+
+        public static final class Cell {
+          int number;
+          public String toString() { return "cell" + number; }
+        }
+
+        /** Its text shows which of its cells are one object. */
+        public record SharedCells(List<Cell> cells, @JsonIgnore Map<Cell, Cell> targets) {
+          static SharedCells create(Random random) {
+            var result = new SharedCells(new ArrayList<>(), new HashMap<>());
+            for (int count = drawCount(random); count > 0; count--) {
+              var cell = new Cell();
+              cell.number = count;
+              result.cells.add(cell);
+              result.targets.put(cell, result.cells.get(random.nextInt(result.cells.size())));
+            }
+            return result;
+          }
+
+          public String toString() { return cells + "" + cells.stream().map(targets::get).map(cells::indexOf).toList(); }
+        }
+
+        /** Returns a count near one at which an encoding gets wider, or takes another path. */
+        static int drawCount(Random random) {
+          return new int[] {1, 8, 48, 64, 128}[random.nextInt(5)] + random.nextInt(-1, 2);
+        }
+
+        static Bytes createSlice(Random random) {
+          var array = new byte[200];
+          random.nextBytes(array);
+          return new Bytes(array, random.nextInt(9), drawCount(random));
+        }
 
         static <E, C extends Collection<E>> C fill(C elements, Random random, Supplier<E> source) {
           for (int count = random.nextInt(4); count > 0; count--) elements.add(source.get());
@@ -141,9 +193,10 @@ final class ClassGenerator {
     for (GeneratedType type : types) {
       String field = "field" + declarations.size();
       String modifiers = isRecord ? "" : drawElement(List.of("public", "public final", "private"));
+      String declared = type.name.replaceFirst("^([\\w.]+\\.|double(?=\\[))?", "$0 @Nullable ");
       declarations.add(
           String.join(
-              " ", drawElement(ANNOTATIONS).replace("#F", field), modifiers, type.name, field));
+              " ", drawElement(ANNOTATIONS).replace("#F", field), modifiers, declared, field));
       assignments.append(field + " = " + type.expression + ";\n");
     }
     if (isRecord) {
@@ -158,7 +211,10 @@ final class ClassGenerator {
     }
     classes.add(
         new GeneratedType(
-            name, name + ".create(random)", types.stream().allMatch(GeneratedType::isSupported)));
+            name,
+            name + ".create(random)",
+            types.stream().allMatch(GeneratedType::isSupported),
+            types.stream().anyMatch(GeneratedType::needsJsonFormat)));
   }
 
   private void addPlainClass(String name, String fields, String assignments) {
@@ -183,7 +239,11 @@ final class ClassGenerator {
   private GeneratedType drawType(int maxDepth) {
     int choice = random.nextInt(50);
     if (choice == 0) {
-      return new GeneratedType("Runnable", "(Runnable) () -> {}", /* isSupported= */ false);
+      return new GeneratedType(
+          "Runnable",
+          "(Runnable) () -> {}",
+          /* isSupported= */ false,
+          /* needsJsonFormat= */ false);
     }
     if (choice < 12 && !classes.isEmpty()) {
       return drawElement(classes);
@@ -198,17 +258,25 @@ final class ClassGenerator {
     return new GeneratedType(
         container.getFirst().replace("#T", element.name),
         container.getLast().replace("#T", element.name).replace("#E", element.expression),
-        element.isSupported);
+        element.isSupported,
+        element.needsJsonFormat || container.getFirst().startsWith("Box"));
   }
 
   private static GeneratedType makeNullable(GeneratedType type) {
     return new GeneratedType(
-        type.name, "random.nextInt(6) == 0 ? null : " + type.expression, type.isSupported);
+        type.name,
+        "random.nextInt(6) == 0 ? null : " + type.expression,
+        type.isSupported,
+        type.needsJsonFormat);
   }
 
   private GeneratedType drawLeaf(List<List<String>> leaves) {
     List<String> leaf = drawElement(leaves);
-    return new GeneratedType(leaf.getFirst(), leaf.getLast(), /* isSupported= */ true);
+    return new GeneratedType(
+        leaf.getFirst(),
+        leaf.getLast(),
+        /* isSupported= */ true,
+        /* needsJsonFormat= */ leaf.getFirst().equals("JsonNode"));
   }
 
   private <T> T drawElement(List<T> elements) {

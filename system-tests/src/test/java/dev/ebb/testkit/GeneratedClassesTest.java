@@ -7,6 +7,7 @@ import dev.ebb.api.Format;
 import dev.ebb.api.InvalidPipelineException;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
+import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.RowLayout;
 import dev.ebb.api.codec.UnorderedMap;
 import dev.ebb.api.codec.UnorderedSet;
@@ -29,7 +30,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
-import java.util.SequencedMap;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -46,8 +46,9 @@ import org.junit.platform.commons.support.ReflectionSupport;
 class GeneratedClassesTest {
   private static final long SEED = Long.getLong("ebb.seed", 1);
   private static final int VALUE_COUNT = 8;
-  private static final ClassGenerator GENERATOR = new ClassGenerator(SEED, /* classCount= */ 60);
+  private static final ClassGenerator GENERATOR = new ClassGenerator(SEED, /* classCount= */ 120);
 
+  /** {@code format} may store its values with a record's codec. */
   private record Subject(Class<?> type, Format<Object> format) {
     Object createValue(int seed) {
       try {
@@ -190,14 +191,20 @@ class GeneratedClassesTest {
 
   @SuppressWarnings("unchecked") // Each format gets only values of its class.
   private static List<Subject> loadSubjects(ClassLoader classLoader, boolean isSupported) {
-    return GENERATOR.getClasses().stream()
-        .filter(type -> type.isSupported() == isSupported)
-        .map(
-            type ->
-                (Class<Object>)
-                    Class.forName(classLoader.getUnnamedModule(), "Generated$" + type.name()))
-        .map(type -> new Subject(type, Json.createFormat(type)))
-        .toList();
+    var subjects = new ArrayList<Subject>();
+    for (ClassGenerator.GeneratedType generated : GENERATOR.getClasses()) {
+      if (generated.isSupported() == isSupported) {
+        Class<?> type =
+            Class.forName(classLoader.getUnnamedModule(), "Generated$" + generated.name());
+        Format<Object> format = Json.createFormat((Class<Object>) type);
+        subjects.add(new Subject(type, format));
+        if (isSupported && type.isRecord() && !generated.needsJsonFormat()) {
+          Codec<?> codec = Codecs.ofRecord(type.asSubclass(Record.class));
+          subjects.add(new Subject(type, format.withCodec((Codec<Object>) codec)));
+        }
+      }
+    }
+    return subjects;
   }
 
   private static String describeValue(Object value) {
@@ -211,7 +218,7 @@ class GeneratedClassesTest {
     }
     boolean isUnordered =
         (value instanceof Set && !(value instanceof java.util.SequencedSet))
-            || (value instanceof Map && !(value instanceof SequencedMap))
+            || (value instanceof Map<?, ?> map && !hasOrderedKeys(map))
             || value instanceof UnorderedSet
             || value instanceof UnorderedMap;
     Collection<?> parts =
@@ -222,6 +229,8 @@ class GeneratedClassesTest {
                   .map(entry -> List.of(entry.getKey(), entry.getValue()))
                   .toList();
           case Optional<?> optional -> optional.stream().toList();
+          case Bytes bytes -> List.of(HexFormat.of().formatHex(bytes.toByteArray()));
+          case Record shared when shared.getClass().getSimpleName().equals("SharedCells") -> null;
           case double[] numbers -> Arrays.stream(numbers).boxed().toList();
           default -> value.getClass().getPackageName().isEmpty() ? listFieldValues(value) : null;
         };
@@ -230,6 +239,12 @@ class GeneratedClassesTest {
     }
     Stream<String> texts = parts.stream().map(part -> describeValue(part, showsEveryOrder));
     return (isUnordered && !showsEveryOrder ? texts.sorted() : texts).toList().toString();
+  }
+
+  /** A record's codec decodes all maps as one class. */
+  private static boolean hasOrderedKeys(Map<?, ?> map) {
+    return map.keySet().stream()
+        .anyMatch(key -> key.toString().startsWith(ClassGenerator.ORDERED_KEY_PREFIX));
   }
 
   private static List<Object> listFieldValues(Object value) {

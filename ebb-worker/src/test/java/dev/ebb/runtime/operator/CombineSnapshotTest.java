@@ -7,7 +7,7 @@ import dev.ebb.api.Pipeline;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.compat.Revision;
 import java.time.Duration;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BinaryOperator;
@@ -22,8 +22,9 @@ class CombineSnapshotTest {
       return new Sale(parts[0], parts[2].equals("-") ? null : parts[2], Map.of(parts[1], 1));
     }
 
+    /** A hash table has "p" before "o", and its decoded copy is sorted. */
     Sale add(Sale other) {
-      var sum = new LinkedHashMap<>(units);
+      var sum = new HashMap<>(units);
       other.units.forEach((item, count) -> sum.merge(item, count, Integer::sum));
       return new Sale(shop, other.note, sum);
     }
@@ -57,9 +58,9 @@ class CombineSnapshotTest {
   void ordersAMapAsItsDecodedCopy() {
     SingleTask task = createTask(Sale::add);
 
-    task.runWords(1, "a:z", "a:y");
+    task.runWords(1, "a:p", "a:o");
 
-    assertThat(flushLiveAndRestored(task)).containsExactly("a{y=1, z=1}");
+    assertThat(flushLiveAndRestored(task)).containsExactly("a{o=1, p=1}");
   }
 
   @Test
@@ -90,10 +91,10 @@ class CombineSnapshotTest {
     SingleTask task = createTask(Sale::add);
     task.executor.setRevision(Revision.V2);
 
-    task.runWords(1, "a:z", "a:y:-");
+    task.runWords(1, "a:p", "a:o:-");
     task.runBlock(1000);
 
-    assertThat(task.outputs).containsExactly("a{z=1, y=1}");
+    assertThat(task.outputs).containsExactly("a{p=1, o=1}");
     assertThat(task.deadLetters).isEmpty();
   }
 
@@ -101,10 +102,10 @@ class CombineSnapshotTest {
   void rejectsTheUnencodableGroupThatAnEarlierRevisionLeft() {
     SingleTask task = createTask(Sale::add);
     task.executor.setRevision(Revision.V2);
-    task.runWords(1, "a:z", "a:y", "b:x:-");
+    task.runWords(1, "a:p", "a:o", "b:x:-");
     task.executor.setRevision(Revision.LATEST);
 
-    assertThat(flushLiveAndRestored(task)).containsExactly("a{y=1, z=1}");
+    assertThat(flushLiveAndRestored(task)).containsExactly("a{o=1, p=1}");
     assertThat(task.deadLetters).hasSize(1);
   }
 
