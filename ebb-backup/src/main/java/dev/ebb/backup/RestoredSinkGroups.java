@@ -2,6 +2,7 @@ package dev.ebb.backup;
 
 import dev.ebb.cluster.catalog.CommittedOffset;
 import dev.ebb.cluster.catalog.GroupRecord;
+import dev.ebb.cluster.catalog.SinkCursor;
 import dev.ebb.cluster.catalog.SinkGroups;
 import java.util.HashMap;
 import java.util.List;
@@ -20,6 +21,9 @@ final class RestoredSinkGroups {
     if (!SinkGroups.isSinkGroup(group.id())
         || SinkGroups.belongsToOtherCluster(group.id(), clusterId)) {
       return Stream.of(group);
+    }
+    if (SinkCursor.getOffsets(SinkCursor.decodeAll(group)).isEmpty()) {
+      return Stream.empty(); // The sink was removed.
     }
     var committed = new HashMap<Integer, Long>();
     var pending = new HashMap<Integer, Long>();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.ebb.cluster.catalog.CommittedOffset;
 import dev.ebb.cluster.catalog.Generation;
 import dev.ebb.cluster.catalog.GroupRecord;
+import dev.ebb.cluster.catalog.SinkCursor;
 import dev.ebb.cluster.catalog.SinkGroups;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +37,12 @@ class RestoredSinkGroupsTest {
   void changesNoOtherGroup(String groupId) {
     GroupRecord group = createGroup(groupId, 10, "pending=15");
     assertThat(RestoredSinkGroups.expandGroup(group, "a")).containsExactly(group);
+  }
+
+  @Test
+  void dropsTheWritersOfARemovedSink() {
+    GroupRecord group = createGroup(SINK_ID, SinkCursor.NO_OFFSET, "@writer");
+    assertThat(RestoredSinkGroups.expandGroup(group, "a")).isEmpty();
   }
 
   private static GroupRecord createGroup(String id, long offset, String metadata) {

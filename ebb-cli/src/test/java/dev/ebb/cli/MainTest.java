@@ -29,6 +29,7 @@ class MainTest {
           node --id 1 --data d --coordinators 1=localhost         | is not of the form host:port
           node --id 1 --data d --coordinators 1=localhost:1       | --roles must include coordinator
           node --id 2 --data d --coordinators 1=a:1 --bind 0.0.0.0 | needs --advertise
+          connect rewind s --to 9999-01-01T00:00:00Z --url http://127.0.0.1:1 | must not be in the future
           scale none                                              | neither a positive number
           status --url localhost:8080                             | is not of the form http://
           status --url http://127.0.0.1:80800                     | is not of the form http://

@@ -101,7 +101,11 @@ final class ConnectorInstance {
             ? new ConnectorRuntime.Progress(0, 0, List.of())
             : loaded.runtime.takeProgress();
     Problem problem =
-        Stream.of(findTopicProblem(), Stream.ofNullable(startProblem), progress.problems().stream())
+        Stream.of(
+                findTopicProblem(),
+                Stream.ofNullable(startProblem),
+                Stream.ofNullable(loaded == null ? null : loaded.settings.getThreadProblem()),
+                progress.problems().stream())
             .flatMap(problems -> problems)
             .max(Problem.SEVERITY_ORDER)
             .map(each -> new Problem(each.severity(), redactor.redactMessage(each.message())))
@@ -156,7 +160,7 @@ final class ConnectorInstance {
                   definition.isSource()
                       ? KafkaSource.connect(environment, definition, settings.getProperties())
                       : SinkRuntime.create(environment, definition, settings)));
-    } catch (Exception | LinkageError failure) {
+    } catch (Exception failure) {
       settings.close();
       throw failure;
     }

@@ -11,7 +11,7 @@ import java.util.SequencedMap;
  *
  * <p>A paused worker can still write after its partitions have moved. So either {@link
  * #fenceWriter} must stop it, or a write must fail unless the target has each {@link
- * SinkBatch#storedOffset}.
+ * SinkBatch#storedOffset}. A target that can lose committed writes must do the latter.
  */
 public interface TransactionalSink extends Sink {
   /**
@@ -30,6 +30,15 @@ public interface TransactionalSink extends Sink {
 
   /** Stores the first position of this cluster, unless the target has one. */
   void storeStartOffsets(Map<Integer, Long> offsets) throws IOException, InterruptedException;
+
+  /**
+   * Returns whether the target can lose a committed offset only together with its records, as a
+   * database does that returns to an earlier state. Ebb then reads the positions every few seconds,
+   * and copies lost records again. Otherwise an offset that has fallen makes the sink fail.
+   */
+  default boolean losesOffsetsWithRecords() {
+    return true;
+  }
 
   /** Returns once the writer with {@code writerId}, on any worker, can commit nothing further. */
   default void fenceWriter(String writerId) throws IOException, InterruptedException {}

@@ -6,8 +6,10 @@ import dev.ebb.cluster.system.ConfigurationException;
 import dev.ebb.coordinator.ConnectorStatus;
 import java.io.IOException;
 import java.security.SecureRandom;
+import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -74,7 +76,7 @@ final class ChangeCommands {
   @Command(
       name = "rewind",
       description =
-          "Move a source to another time. The pipeline processes the records from there again.")
+          "Move a source back to a time. The pipeline processes the records from there again.")
   static final class Rewind implements Callable<Integer> {
     @Option(
         names = "--to",
@@ -97,6 +99,11 @@ final class ChangeCommands {
         throw new ConfigurationException(
             "--to must be 'oldest' or a time such as 2026-03-31T06:00:00Z, but is '" + time + "'",
             e);
+      }
+      if (timeMs > System.currentTimeMillis()) {
+        throw new ConfigurationException(
+            "--to must not be in the future, but is %s at %s"
+                .formatted(time, Instant.now().truncatedTo(ChronoUnit.SECONDS)));
       }
       return target.applyChange(
           new ConnectorChange.Rewind(new SecureRandom().nextLong(), timeMs), "starting");

@@ -72,6 +72,12 @@ public final class Failures {
   }
 
   private static void handleUncaughtFailure(Thread thread, Throwable failure) {
+    // The thread of a connector's plugin fails only that connector.
+    if (thread.getContextClassLoader() instanceof Thread.UncaughtExceptionHandler handler
+        && !(failure instanceof OutOfMemoryError)) {
+      handler.uncaughtException(thread, failure);
+      return;
+    }
     try {
       startHaltTimer();
       halt(new IllegalStateException("thread " + thread.getName() + " failed", failure));

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -15,6 +16,15 @@ class FailuresTest {
   @ParameterizedTest
   @ValueSource(strings = {"full-heap", "blocked-report"})
   void haltsTheProcess(String fault) throws Exception {
+    assertThat(runProgram(fault, 1)).contains("started");
+  }
+
+  @Test
+  void passesAFailureToAClassLoaderThatHandlesIt() throws Exception {
+    assertThat(runProgram("plugin", 0)).contains("handled PagerClient");
+  }
+
+  private static String runProgram(String fault, int expectedExitCode) throws Exception {
     Process process =
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
@@ -27,8 +37,8 @@ class FailuresTest {
             .start();
     String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
 
-    assertThat(process.waitFor()).as(output).isEqualTo(1);
-    assertThat(output).contains("started");
+    assertThat(process.waitFor()).as(output).isEqualTo(expectedExitCode);
+    return output;
   }
 
   /** Exits with 0 unless it is halted. */
@@ -37,10 +47,14 @@ class FailuresTest {
 
     private FailingProgram() {}
 
-    static void main(String[] arguments) {
+    static void main(String[] arguments) throws InterruptedException {
       Failures.haltOnUncaughtFailures();
       Failures.haltOnUncaughtFailures(); // Each node of the AOT cache's training run calls it.
       System.out.println("started");
+      if (arguments[0].equals("plugin")) {
+        failPluginThread();
+        return;
+      }
       LockSupport.parkNanos(1); // Links the calls that must work on a full heap.
       long endNanos = System.nanoTime() + Duration.ofSeconds(30).toNanos();
       Thread.ofPlatform()
@@ -53,6 +67,23 @@ class FailuresTest {
         LockSupport.parkNanos(endNanos - System.nanoTime());
       }
       retainedList = null;
+    }
+
+    private static void failPluginThread() throws InterruptedException {
+      final class PluginLoader extends ClassLoader implements Thread.UncaughtExceptionHandler {
+        @Override
+        public void uncaughtException(Thread thread, Throwable failure) {
+          System.out.println("handled " + failure.getMessage());
+        }
+      }
+      var thread =
+          new Thread(
+              () -> {
+                throw new NoClassDefFoundError("PagerClient");
+              });
+      thread.setContextClassLoader(new PluginLoader());
+      thread.start();
+      thread.join();
     }
 
     private static void fillHeap() {

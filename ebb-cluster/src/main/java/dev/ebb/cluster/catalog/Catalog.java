@@ -27,6 +27,9 @@ public final class Catalog {
 
   static final long MAX_GROUP_BYTES = 32 << 20;
 
+  /** All coordinators must apply a change alike, and release 0.4.0 deletes a sink's whole group. */
+  private static final int WRITER_RETAINING_LEVEL = Revision.V5.getNumber();
+
   private static final Outcome ACCEPTED = new Outcome.Accepted();
   private static final Outcome CONFLICT = new Outcome.Rejected("the group has another revision");
   private static final Comparator<CommittedOffset> PARTITION_ORDER =
@@ -95,7 +98,7 @@ public final class Catalog {
     return descriptions;
   }
 
-  public Outcome apply(String clusterId, CatalogChange change) {
+  public Outcome apply(String clusterId, int featureLevel, CatalogChange change) {
     return switch (change) {
       case CatalogChange.UpdateGroup update -> updateGroup(update);
       case CatalogChange.DeleteGroup(String groupId, long expectedRevision) -> {
@@ -106,7 +109,12 @@ public final class Catalog {
         if (connectors.hasRunningSink(groupId)) {
           yield SINK_RUNS;
         }
-        removeGroup(groupId);
+        if (SinkGroups.isSinkGroup(groupId)
+            && !SinkGroups.belongsToOtherCluster(groupId, clusterId)) {
+          removeSinkGroup(groupId, featureLevel);
+        } else {
+          removeGroup(groupId);
+        }
         yield ACCEPTED;
       }
       case CatalogChange.ConfigureTopic configure -> {
@@ -120,7 +128,7 @@ public final class Catalog {
         yield ACCEPTED;
       }
       case CatalogChange.ChangeConnector update ->
-          connectors.apply(clusterId, update.name(), update.change());
+          connectors.apply(clusterId, featureLevel, update.name(), update.change());
     };
   }
 
@@ -224,6 +232,36 @@ public final class Catalog {
     groupBytes -= removed == null ? 0 : removed.estimateBytes();
   }
 
+  /**
+   * Keeps the names of the writers that may still commit, for the next start to fence. The groups
+   * of the sink's predecessors would hold back retention again, so they become inactive.
+   */
+  private void removeSinkGroup(String groupId, int featureLevel) {
+    GroupRecord removed = getGroup(groupId);
+    removeGroup(groupId);
+    if (featureLevel < WRITER_RETAINING_LEVEL) {
+      return;
+    }
+    String sinkId = SinkGroups.removeClusterId(groupId);
+    groups.replaceAll(
+        (id, group) ->
+            SinkGroups.isSinkGroup(id) && SinkGroups.removeClusterId(id).equals(sinkId)
+                ? group.deactivate(group.offsets())
+                : group);
+    var writers = new ArrayList<CommittedOffset>();
+    for (CommittedOffset committed : removed.offsets()) {
+      String writerId = SinkCursor.decode(committed).writerId();
+      if (writerId != null) {
+        writers.add(
+            new SinkCursor(SinkCursor.NO_OFFSET, writerId, /* isRejected= */ false)
+                .encode(committed.topic(), committed.partition()));
+      }
+    }
+    if (!writers.isEmpty()) {
+      addGroup(removed.deactivate(writers));
+    }
+  }
+
   private static CatalogAnswer.GroupSummary summarizeGroup(GroupRecord group) {
     Generation generation = group.generation();
     return new CatalogAnswer.GroupSummary(
@@ -251,8 +289,8 @@ public final class Catalog {
     }
 
     @Override
-    public void removeGroup(String groupId) {
-      Catalog.this.removeGroup(groupId);
+    public void removeSinkGroup(String groupId, int featureLevel) {
+      Catalog.this.removeSinkGroup(groupId, featureLevel);
     }
   }
 }

@@ -25,7 +25,7 @@ final class ConnectorTable {
 
     Outcome addOffsets(String groupId, long timeMs, List<CommittedOffset> offsets);
 
-    void removeGroup(String groupId);
+    void removeSinkGroup(String groupId, int featureLevel);
   }
 
   private final Map<String, Connector> connectors = new TreeMap<>();
@@ -50,7 +50,7 @@ final class ConnectorTable {
             .anyMatch(connector -> SinkGroups.belongsToSink(groupId, connector.definition()));
   }
 
-  Outcome apply(String clusterId, String name, ConnectorChange change) {
+  Outcome apply(String clusterId, int featureLevel, String name, ConnectorChange change) {
     Connector connector = connectors.get(name);
     if (change instanceof ConnectorChange.Start start) {
       return startConnector(connector, start);
@@ -65,7 +65,7 @@ final class ConnectorTable {
     return switch (change) {
       case ConnectorChange.Release(long commandId) -> releaseConnector(connector, commandId);
       case ConnectorChange.Stop() -> storeConnector(connector.markStopped(State.STOPPED));
-      case ConnectorChange.Remove() -> removeConnector(connector, groupId);
+      case ConnectorChange.Remove() -> removeConnector(connector, groupId, featureLevel);
       case ConnectorChange.Rewind rewind -> rewindSource(connector, rewind);
       case ConnectorChange.Skip skip -> skipRecords(connector, skip);
       case ConnectorChange.PrepareSource prepare -> prepareSource(connector, prepare);
@@ -133,14 +133,14 @@ final class ConnectorTable {
     return isAttached ? storeConnector(connector.markStopped(State.RELEASED)) : ACCEPTED;
   }
 
-  private Outcome removeConnector(Connector connector, String groupId) {
+  private Outcome removeConnector(Connector connector, String groupId, int featureLevel) {
     if (connector.isRunning()) {
       return new Outcome.Rejected(
           "the connector '" + connector.getName() + "' runs; stop it first");
     }
     connectors.remove(connector.getName());
     if (!connector.definition().isSource()) {
-      groups.removeGroup(groupId);
+      groups.removeSinkGroup(groupId, featureLevel);
     }
     return ACCEPTED;
   }

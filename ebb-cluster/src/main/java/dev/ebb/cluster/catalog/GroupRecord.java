@@ -37,6 +37,11 @@ public record GroupRecord(
     return nowMs - updateTimeMs < INACTIVITY_TIMEOUT.toMillis();
   }
 
+  /** Returns the group with {@code keptOffsets}, which hold back no retention. */
+  GroupRecord deactivate(List<CommittedOffset> keptOffsets) {
+    return new GroupRecord(id, revision, 0, generation, List.copyOf(keptOffsets), owner);
+  }
+
   long estimateBytes() {
     return 256
         + 3L * id.length()

@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 public record SinkCursor(long offset, @Nullable String writerId, boolean isRejected) {
   public static final SinkCursor START = new SinkCursor(0, null, false);
 
+  /** The offset of a removed sink's cursor, which remains so that its writer can be fenced. */
+  public static final long NO_OFFSET = -1;
+
   private static final String REJECTION_MARKER = "rejected";
   private static final String WRITER_PREFIX = "@";
 
@@ -29,6 +32,13 @@ public record SinkCursor(long offset, @Nullable String writerId, boolean isRejec
   public static Map<Integer, SinkCursor> decodeAll(GroupRecord group) {
     return group.offsets().stream()
         .collect(Collectors.toMap(CommittedOffset::partition, SinkCursor::decode));
+  }
+
+  /** Returns the offsets of those {@code cursors} that have one. */
+  public static Map<Integer, Long> getOffsets(Map<Integer, SinkCursor> cursors) {
+    return cursors.entrySet().stream()
+        .filter(entry -> entry.getValue().offset != NO_OFFSET)
+        .collect(Collectors.toMap(Map.Entry::getKey, entry -> entry.getValue().offset));
   }
 
   public CommittedOffset encode(String topic, int partition) {

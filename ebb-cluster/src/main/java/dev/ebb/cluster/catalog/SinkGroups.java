@@ -24,6 +24,7 @@ public final class SinkGroups {
   private static final String PREFIX = "ebb-sink:";
   private static final String PENDING_PREFIX = "pending-";
   private static final Pattern PENDING_METADATA = Pattern.compile("pending=(\\d{1,18})");
+  private static final Pattern COMMITTED_IDENTITY = Pattern.compile("\\d{1,19}");
 
   private SinkGroups() {}
 
@@ -78,6 +79,14 @@ public final class SinkGroups {
    */
   public static String identifyCommittedOffsets(Map<Integer, Long> offsetsByPartition) {
     return Long.toString(offsetsByPartition.values().stream().mapToLong(Long::longValue).sum());
+  }
+
+  /** Returns whether a target lacks records that {@code restored} had passed before the restore. */
+  public static boolean isBeforeRestoredGroup(
+      Map<Integer, Long> offsetsByPartition, GroupRecord restored) {
+    String identity = restored.offsets().getFirst().metadata().replace(LOSS_MARKER, "");
+    return COMMITTED_IDENTITY.matcher(identity).matches()
+        && Long.parseLong(identifyCommittedOffsets(offsetsByPartition)) < Long.parseLong(identity);
   }
 
   /** Like {@link #identifyCommittedOffsets}, for offsets that may exceed the true position. */

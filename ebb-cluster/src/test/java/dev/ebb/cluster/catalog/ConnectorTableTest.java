@@ -3,6 +3,8 @@ package dev.ebb.cluster.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ebb.api.codec.Codecs;
+import dev.ebb.api.compat.Revision;
+import dev.ebb.cluster.Outcome;
 import dev.ebb.cluster.catalog.Connector.State;
 import dev.ebb.cluster.catalog.ConnectorDefinition.Settings;
 import java.nio.charset.StandardCharsets;
@@ -10,9 +12,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ConnectorTableTest {
   private static final String SECRET = "open-sesame";
+  private static final long NOW_MS = Duration.ofDays(50).toMillis();
   private static final String GROUP_ID = SinkGroups.getGroupId("cluster", "topic", "target");
   private static final SourceAssignment ASSIGNMENT =
       new SourceAssignment("topic-id", 0, List.of(5L));
@@ -114,7 +119,9 @@ class ConnectorTableTest {
         new CatalogQuery.FindUnreadOffsets("topic", List.of(0), Duration.ofDays(100).toMillis());
 
     assertThat(catalog.answer(query)).isEqualTo(new CatalogAnswer.UnreadOffsets(List.of(4L)));
-    assertThat(catalog.apply("cluster", new CatalogChange.DeleteGroup(GROUP_ID, 1)))
+    assertThat(
+            catalog.apply(
+                "cluster", Revision.LATEST.getNumber(), new CatalogChange.DeleteGroup(GROUP_ID, 1)))
         .isEqualTo(Catalog.SINK_RUNS);
     assertThat(applyChange("sink", new ConnectorChange.Remove())).isFalse();
 
@@ -124,11 +131,74 @@ class ConnectorTableTest {
     assertThat(catalog.createSnapshot()).isEqualTo(Catalog.Snapshot.EMPTY);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsOnlyTheUnreleasedWritersOfADeletedGroup(boolean removesConnector) {
+    stopSinkWithWriter();
+
+    assertThat(
+            catalog.apply(
+                "cluster",
+                Revision.V5.getNumber(),
+                removesConnector
+                    ? new CatalogChange.ChangeConnector("sink", new ConnectorChange.Remove())
+                    : new CatalogChange.DeleteGroup(GROUP_ID, 2)))
+        .isEqualTo(new Outcome.Accepted());
+
+    assertThat(SinkCursor.decodeAll(catalog.createSnapshot().groups().getFirst()))
+        .isEqualTo(Map.of(0, new SinkCursor(SinkCursor.NO_OFFSET, "writer", false)));
+    assertThat(findUnreadOffset()).isEqualTo(Long.MAX_VALUE);
+  }
+
+  @Test
+  void removesTheWholeGroupAtFeatureLevelFour() {
+    stopSinkWithWriter();
+    catalog.apply(
+        "cluster",
+        Revision.V4.getNumber(),
+        new CatalogChange.ChangeConnector("sink", new ConnectorChange.Remove()));
+
+    assertThat(catalog.createSnapshot()).isEqualTo(Catalog.Snapshot.EMPTY);
+  }
+
+  @Test
+  void releasesThePredecessorsRetentionWithARemovedSink() {
+    String predecessorId = SinkGroups.getGroupId("original", "topic", "target");
+    List<CommittedOffset> offsets = List.of(new CommittedOffset("topic", 0, 4, "4"));
+    catalog.apply(
+        "cluster",
+        Revision.V5.getNumber(),
+        new CatalogChange.UpdateGroup(predecessorId, 0, 1, NOW_MS, null, offsets, null));
+    startSink(true, 1);
+    applyChange("sink", new ConnectorChange.Stop());
+    assertThat(findUnreadOffset()).isEqualTo(4);
+
+    applyChange("sink", new ConnectorChange.Remove());
+
+    assertThat(findUnreadOffset()).isEqualTo(Long.MAX_VALUE);
+    assertThat(catalog.createSnapshot().groups().getFirst().offsets()).isEqualTo(offsets);
+  }
+
+  private void stopSinkWithWriter() {
+    startSink(true, 1);
+    applyChange(
+        "sink",
+        new ConnectorChange.PrepareSink(
+            1, NOW_MS, List.of(new CommittedOffset("topic", 1, 4, ""))));
+    swapCursor(SinkCursor.START, new SinkCursor(3, "writer", false));
+    applyChange("sink", new ConnectorChange.Stop());
+  }
+
+  private long findUnreadOffset() {
+    var query = new CatalogQuery.FindUnreadOffsets("topic", List.of(0), NOW_MS);
+    return ((CatalogAnswer.UnreadOffsets) catalog.answer(query)).offsets().getFirst();
+  }
+
   private boolean swapCursor(SinkCursor expected, SinkCursor next) {
     return applyChange(
         "sink",
         new ConnectorChange.SwapSinkOffsets(
-            1, 0, List.of(expected.encode("topic", 0)), List.of(next.encode("topic", 0))));
+            1, NOW_MS, List.of(expected.encode("topic", 0)), List.of(next.encode("topic", 0))));
   }
 
   private void startSource(String name, long revision) {
@@ -141,7 +211,10 @@ class ConnectorTableTest {
   }
 
   private boolean applyChange(String name, ConnectorChange change) {
-    return catalog.apply("cluster", new CatalogChange.ChangeConnector(name, change)).isAccepted();
+    return catalog
+        .apply(
+            "cluster", Revision.LATEST.getNumber(), new CatalogChange.ChangeConnector(name, change))
+        .isAccepted();
   }
 
   private Connector getConnector() {

@@ -33,7 +33,16 @@ public final class ConnectorException extends RuntimeException {
   public static Problem toProblem(Throwable failure, Severity severity) {
     return failure instanceof ConnectorException known
         ? new Problem(known.severity, String.valueOf(known.getMessage()))
-        : new Problem(severity, describeCauses(failure));
+        : new Problem(severity, describeFailure(failure));
+  }
+
+  /** The methods of a plugin's exception can fail too. */
+  static String describeFailure(Throwable failure) {
+    try {
+      return describeCauses(failure);
+    } catch (Throwable _) {
+      return failure.getClass().getName();
+    }
   }
 
   /** A client's own message is often only in a cause. */

@@ -34,8 +34,7 @@ final class KafkaSink implements TransactionalSink {
   @Override
   public void prepareTarget() throws IOException, InterruptedException {
     try (Admin admin = createAdmin()) {
-      KafkaClients.describeTopic(admin, kafkaTopic);
-      OffsetsTopic.createIfAbsent(admin);
+      OffsetsTopic.prepareTopic(admin, KafkaClients.describeTopic(admin, kafkaTopic));
     }
     fenceProducer(offsetsTopic.getSinkId());
   }
@@ -62,6 +61,12 @@ final class KafkaSink implements TransactionalSink {
         producer.commitTransaction();
       }
     }
+  }
+
+  /** The offsets are in another Kafka partition than the records. */
+  @Override
+  public boolean losesOffsetsWithRecords() {
+    return false;
   }
 
   @Override

@@ -12,23 +12,34 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TopicExistsException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One sink's offsets in Ebb, in a compacted Kafka topic that all sinks share. */
 record OffsetsTopic(SinkContext context) {
   static final TopicPartition PARTITION = new TopicPartition("ebb-sink-offsets", 0);
 
+  private static final Logger LOG = LoggerFactory.getLogger(OffsetsTopic.class);
   private static final String START_HEADER = "start";
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(20);
   private static final Duration READ_TIMEOUT = Duration.ofMinutes(2);
+
+  /** Kafka's default for its own offsets. Later sinks may have targets with that many. */
+  private static final int DEFAULT_REPLICA_COUNT = 3;
 
   /** A failover reads the whole topic, and Kafka does not compact its last segment. */
   private static final int SEGMENT_BYTES = 4 << 20;
@@ -52,21 +63,63 @@ record OffsetsTopic(SinkContext context) {
     return record;
   }
 
-  static void createIfAbsent(Admin admin) throws IOException, InterruptedException {
+  /** Gives the topic at least as many replicas as {@code target} has. */
+  static void prepareTopic(Admin admin, TopicDescription target)
+      throws IOException, InterruptedException {
+    List<Integer> targetReplicas = listReplicas(target);
+    Set<String> names =
+        KafkaClients.awaitResult(admin.listTopics().names(), "cannot list Kafka's topics");
+    if (names.contains(PARTITION.topic())) {
+      addReplicas(admin, targetReplicas);
+      return;
+    }
+    int brokerCount =
+        KafkaClients.awaitResult(admin.describeCluster().nodes(), "cannot list Kafka's brokers")
+            .size();
+    int replicaCount =
+        Math.max(targetReplicas.size(), Math.min(DEFAULT_REPLICA_COUNT, brokerCount));
     var topic =
-        new NewTopic(PARTITION.topic(), Optional.of(1), Optional.empty())
+        new NewTopic(PARTITION.topic(), 1, (short) replicaCount)
             .configs(
                 Map.of(
                     "cleanup.policy", "compact", "segment.bytes", Integer.toString(SEGMENT_BYTES)));
     try {
-      if (!admin.listTopics().names().get().contains(topic.name())) {
-        admin.createTopics(List.of(topic)).all().get();
-      }
+      admin.createTopics(List.of(topic)).all().get();
     } catch (ExecutionException e) {
       if (!(e.getCause() instanceof TopicExistsException)) {
         throw new IOException("cannot create the Kafka topic " + topic.name(), e);
       }
     }
+  }
+
+  /** A sink that has run so far must start also without the right to reassign partitions. */
+  private static void addReplicas(Admin admin, List<Integer> targetReplicas)
+      throws IOException, InterruptedException {
+    List<Integer> replicas = listReplicas(KafkaClients.describeTopic(admin, PARTITION.topic()));
+    if (replicas.size() >= targetReplicas.size()) {
+      return;
+    }
+    var reassignment =
+        new NewPartitionReassignment(
+            Stream.concat(replicas.stream(), targetReplicas.stream())
+                .distinct()
+                .limit(targetReplicas.size())
+                .toList());
+    try {
+      admin.alterPartitionReassignments(Map.of(PARTITION, Optional.of(reassignment))).all().get();
+    } catch (ExecutionException e) {
+      LOG.warn(
+          "The Kafka topic {} has {} replicas, and needs {} like the sink's target. Adding them"
+              + " has failed: {}",
+          PARTITION.topic(),
+          replicas.size(),
+          targetReplicas.size(),
+          e.getMessage());
+    }
+  }
+
+  private static List<Integer> listReplicas(TopicDescription topic) {
+    return topic.partitions().getFirst().replicas().stream().map(Node::id).toList();
   }
 
   SequencedMap<String, Position> readPositions(Admin admin)

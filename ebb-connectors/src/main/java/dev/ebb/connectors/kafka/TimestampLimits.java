@@ -1,5 +1,6 @@
 package dev.ebb.connectors.kafka;
 
+import dev.ebb.api.Message;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -33,9 +34,12 @@ record TimestampLimits(long maxBeforeMs, long maxAfterMs) {
     }
   }
 
+  /** Kafka's producer refuses any time before 1970. */
   boolean acceptsTimestamp(long timestampMs, long nowMs) {
-    return timestampMs < 0
-        || (nowMs - timestampMs <= maxBeforeMs && timestampMs - nowMs <= maxAfterMs);
+    return timestampMs == Message.NO_TIMESTAMP
+        || (timestampMs >= 0
+            && nowMs - timestampMs <= maxBeforeMs
+            && timestampMs - nowMs <= maxAfterMs);
   }
 
   private static long readLimit(Config config, String name) {

@@ -16,6 +16,7 @@ import dev.ebb.connectors.common.ConnectorRuntime;
 import dev.ebb.worker.topic.TopicService.TopicDescriptor;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +30,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Copies some partitions with one writer at a time, and one write at a time. */
 final class SinkLane {
+  /** For all of a sink's lanes on one worker. */
   private static final int MAX_READ_BYTES = 8 << 20;
+
   private static final int MAX_READ_BYTES_PER_PARTITION = 1 << 20;
   private static final Duration SLOW_CALL_DURATION = Duration.ofSeconds(10);
 
@@ -37,6 +40,9 @@ final class SinkLane {
   private static final Duration IDLE_COMMIT_DELAY = Duration.ofMillis(200);
 
   private static final Duration MAX_COMMIT_DELAY = Duration.ofSeconds(1);
+
+  /** No write shows that the target has lost the last records of an idle partition. */
+  private static final Duration VERIFICATION_INTERVAL = Duration.ofSeconds(5);
 
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
 
@@ -62,7 +68,10 @@ final class SinkLane {
   private long copiedRecords;
   private boolean isCalling;
   private boolean isCommitScheduled;
+  private boolean isVerificationScheduled;
+  private boolean isVerificationDue;
   private boolean isStopping;
+  private boolean hasStopTimedOut;
 
   SinkLane(SinkServices services) {
     this.services = services;
@@ -90,12 +99,17 @@ final class SinkLane {
   }
 
   /**
-   * Releases the partitions after the current write, if the coordinators answer, and closes the
-   * writer.
+   * Releases the partitions after the current write, and closes the writer. The result waits for
+   * that release only if the coordinators answer in time.
    */
   CompletableFuture<Void> stopCopying() {
     isStopping = true;
-    loop.schedule(STOP_TIMEOUT, this::closeSession);
+    loop.schedule(
+        STOP_TIMEOUT,
+        () -> {
+          hasStopTimedOut = true;
+          advance.requestRun();
+        });
     assigned.clear();
     advance.requestRun();
     return stopped;
@@ -106,10 +120,10 @@ final class SinkLane {
     assigned
         .values()
         .forEach(partition -> Optional.ofNullable(partition.getProblem()).ifPresent(problems::add));
-    Duration callDuration = Duration.ofNanos(loop.getNanoTime() - callStartNanos);
+    Duration callDuration = measureCallDuration();
     if (problem != null) {
       problems.add(problem);
-    } else if (isCalling && callDuration.compareTo(SLOW_CALL_DURATION) > 0) {
+    } else if (callDuration.compareTo(SLOW_CALL_DURATION) > 0) {
       problems.add(
           new Problem(
               Severity.RETRYING,
@@ -122,6 +136,16 @@ final class SinkLane {
             problems);
     copiedRecords = 0;
     return progress;
+  }
+
+  /** A wait for a release is one for the previous writer's call. */
+  private Duration measureCallDuration() {
+    if (isCalling) {
+      return Duration.ofNanos(loop.getNanoTime() - callStartNanos);
+    }
+    return session == null || isTransactional
+        ? Duration.ZERO
+        : session.claims.measureWaitDuration();
   }
 
   /** The lag must be right while the target is down, too. */
@@ -151,12 +175,17 @@ final class SinkLane {
       current.claims.commitProgress(leaving);
     }
     current.claims.acquirePartitions(assigned.values());
-    if (isStopping && !isCalling && current.claims.isEmpty()) {
-      closeSession();
+    if (isStopping && !isCalling && (current.claims.isEmpty() || hasStopTimedOut)) {
+      closeSession(WriterClaims::releasePartitions);
     } else if (!isCalling && !backoff.isWaiting()) {
-      startWrite(current);
+      if (isVerificationDue && services.sink() instanceof TransactionalSink sink) {
+        startVerification(current, sink);
+      } else {
+        startWrite(current);
+      }
     }
     scheduleCommit(current);
+    scheduleVerification(current);
   }
 
   private void advanceWithoutSession() {
@@ -189,6 +218,42 @@ final class SinkLane {
         this::recordFailure);
   }
 
+  private void scheduleVerification(Session current) {
+    if (isTransactional && !isVerificationScheduled && !current.claims.getPartitions().isEmpty()) {
+      isVerificationScheduled = true;
+      loop.schedule(
+          VERIFICATION_INTERVAL,
+          () -> {
+            isVerificationDue = true;
+            advance.requestRun();
+          });
+    }
+  }
+
+  private void startVerification(Session current, TransactionalSink sink) {
+    isVerificationDue = false;
+    var expectedOffsets = new HashMap<Integer, Long>();
+    current
+        .claims
+        .getPartitions()
+        .forEach(each -> expectedOffsets.put(each.getIndex(), each.toCursor(null).offset()));
+    // No release may store an offset that proves wrong.
+    writtenPartitions = Set.copyOf(current.claims.getPartitions());
+    startCall(
+        () -> {
+          if (sink.losesOffsetsWithRecords()) {
+            TargetOffsets.verifyOffsets(
+                sink.readPositions().get(services.clusterId()), expectedOffsets);
+          }
+          return sink;
+        },
+        _ -> isVerificationScheduled = false,
+        failure -> {
+          isVerificationScheduled = false;
+          replaceWriter(failure);
+        });
+  }
+
   private void startWrite(Session current) {
     Map<SinkPartition, SinkBatch> batches = collectBatches(current.claims.getPartitions());
     if (batches.isEmpty()) {
@@ -213,8 +278,8 @@ final class SinkLane {
   }
 
   private Map<SinkPartition, SinkBatch> collectBatches(Set<SinkPartition> claimed) {
-    int maxBytes =
-        Math.min(MAX_READ_BYTES_PER_PARTITION, MAX_READ_BYTES / Math.max(1, claimed.size()));
+    int partitionCount = Math.max(1, claimed.size() * services.laneCount().getAsInt());
+    int maxBytes = Math.min(MAX_READ_BYTES_PER_PARTITION, MAX_READ_BYTES / partitionCount);
     var batches = new LinkedHashMap<SinkPartition, SinkBatch>();
     limit.beginWrite();
     for (SinkPartition partition : assigned.values()) {
@@ -255,7 +320,7 @@ final class SinkLane {
 
   /** The next writer fences this one, and asks the target for the offsets. */
   private void replaceWriter(Throwable failure) {
-    closeSession();
+    closeSession(WriterClaims::close);
     recordFailure(failure);
   }
 
@@ -265,12 +330,12 @@ final class SinkLane {
   }
 
   /** The writer is closed after its current call, and before the next writer is opened. */
-  private void closeSession() {
+  private void closeSession(Consumer<WriterClaims> endClaims) {
     Session closed = session;
     if (closed != null) {
       session = null;
-      closed.claims.close();
       closed.claims.getPartitions().forEach(SinkPartition::cancelWait);
+      endClaims.accept(closed.claims);
       writerToClose = closed.writer;
       advance.requestRun();
     }

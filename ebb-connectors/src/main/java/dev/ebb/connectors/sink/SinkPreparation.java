@@ -14,9 +14,10 @@ import dev.ebb.connectors.common.ConnectorException;
 import dev.ebb.gateway.rpc.RpcException;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -39,21 +40,8 @@ record SinkPreparation(SinkServices services, Supplier<List<Long>> oldestOffsets
 
   ConnectorChange prepareSink() throws IOException, InterruptedException {
     services.sink().prepareTarget();
-    Map<Integer, SinkCursor> cursors = awaitRelease();
-    Map<Integer, Long> offsets =
-        services.sink() instanceof TransactionalSink sink
-            ? prepareOffsets(sink, cursors)
-            : prepareOffsets(cursors);
     List<CommittedOffset> entries =
-        Stream.concat(cursors.keySet().stream(), offsets.keySet().stream())
-            .distinct()
-            .map(
-                partition ->
-                    cursors
-                        .getOrDefault(partition, SinkCursor.START)
-                        .moveTo(offsets.getOrDefault(partition, 0L), null)
-                        .encode(services.getDefinition().topic(), partition))
-            .toList();
+        services.sink() instanceof TransactionalSink sink ? prepareCursors(sink) : prepareCursors();
     return new ConnectorChange.PrepareSink(
         services.connector().revision(), services.loop().getWallTimeMs(), entries);
   }
@@ -62,7 +50,7 @@ record SinkPreparation(SinkServices services, Supplier<List<Long>> oldestOffsets
   private Map<Integer, SinkCursor> awaitRelease() throws InterruptedException {
     long pollCount = WriterClaims.RELEASE_TIMEOUT.dividedBy(WriterClaims.POLL_INTERVAL);
     while (true) {
-      Map<Integer, SinkCursor> cursors = SinkCursor.decodeAll(readGroup(services.getGroupId()));
+      Map<Integer, SinkCursor> cursors = readCursors();
       if (pollCount-- == 0
           || cursors.values().stream().allMatch(cursor -> cursor.writerId() == null)) {
         return cursors;
@@ -71,66 +59,122 @@ record SinkPreparation(SinkServices services, Supplier<List<Long>> oldestOffsets
     }
   }
 
-  private Map<Integer, Long> prepareOffsets(
-      TransactionalSink sink, Map<Integer, SinkCursor> cursors)
+  private List<CommittedOffset> prepareCursors(TransactionalSink sink)
       throws IOException, InterruptedException {
+    Map<Integer, SinkCursor> cursors = awaitRelease();
     WriterClaims.fenceWriters(sink, cursors.values());
+    Map<Integer, Long> confirmedOffsets = SinkCursor.getOffsets(cursors);
     SequencedMap<String, Position> positions = sink.readPositions();
-    if (!positions.containsKey(services.clusterId())) {
-      sink.storeStartOffsets(findStartOffsets(positions));
+    if (!positions.containsKey(services.clusterId())
+        && (confirmedOffsets.isEmpty() || services.allowsDuplicates())) {
+      sink.storeStartOffsets(findStartOffsets(sink, positions));
       positions = sink.readPositions();
     }
-    return Objects.requireNonNull(
-            positions.get(services.clusterId()), "the sink has not stored its start offsets")
-        .offsets();
+    return moveCursors(
+        cursors,
+        TargetOffsets.chooseOffsets(
+            sink,
+            positions.get(services.clusterId()),
+            confirmedOffsets,
+            services.allowsDuplicates()));
   }
 
   /**
-   * Without offsets in the target, nothing shows that another cluster has stopped at its backup.
+   * Existing cursors stay, so that each new writer awaits its predecessor's last write. Without
+   * offsets in the target, nothing shows that another cluster has stopped at its backup.
    */
-  private Map<Integer, Long> prepareOffsets(Map<Integer, SinkCursor> cursors)
-      throws InterruptedException {
-    if (!cursors.isEmpty()) {
-      return cursors.entrySet().stream()
-          .collect(Collectors.toMap(Map.Entry::getKey, entry -> entry.getValue().offset()));
+  private List<CommittedOffset> prepareCursors() throws InterruptedException {
+    Map<Integer, SinkCursor> cursors = readCursors();
+    if (!SinkCursor.getOffsets(cursors).isEmpty()) {
+      return List.of();
     }
-    ConnectorDefinition definition = services.getDefinition();
-    for (CatalogAnswer.GroupSummary group : callCatalog(CatalogClient::listGroups).reversed()) {
-      if (SinkGroups.findClusterId(group.id(), definition.topic(), definition.target())
-          .isPresent()) {
-        requireDuplicatesAllowed(group.id());
-        return checkLoss(readGroup(group.id()));
-      }
+    Optional<String> predecessorId = findPredecessorGroupId();
+    if (predecessorId.isEmpty()) {
+      return moveCursors(cursors, listOldestOffsets());
     }
-    return listOldestOffsets();
+    requireDuplicatesAllowed(predecessorId.get());
+    return moveCursors(cursors, checkLoss(readGroup(predecessorId.get())));
   }
 
-  private Map<Integer, Long> findStartOffsets(SequencedMap<String, Position> positions)
+  /** A partition without an offset is one that a deploy has added. */
+  private List<CommittedOffset> moveCursors(
+      Map<Integer, SinkCursor> cursors, Map<Integer, Long> offsets) {
+    return Stream.concat(cursors.keySet().stream(), offsets.keySet().stream())
+        .distinct()
+        .map(
+            partition ->
+                cursors
+                    .getOrDefault(partition, SinkCursor.START)
+                    .moveTo(offsets.getOrDefault(partition, 0L), null)
+                    .encode(services.getDefinition().topic(), partition))
+        .toList();
+  }
+
+  private Optional<String> findPredecessorGroupId() throws InterruptedException {
+    ConnectorDefinition definition = services.getDefinition();
+    return callCatalog(CatalogClient::listGroups).reversed().stream()
+        .map(CatalogAnswer.GroupSummary::id)
+        .filter(id -> SinkGroups.belongsToOtherCluster(id, services.clusterId()))
+        .filter(
+            id -> SinkGroups.findClusterId(id, definition.topic(), definition.target()).isPresent())
+        .findFirst();
+  }
+
+  private Map<Integer, Long> findStartOffsets(
+      TransactionalSink sink, SequencedMap<String, Position> positions)
       throws InterruptedException {
     for (var other : positions.reversed().entrySet()) {
       GroupRecord restored =
           readGroup(SinkGroups.getGroupId(other.getKey(), services.getDefinition()));
       if (!restored.offsets().isEmpty()) {
-        return checkLoss(selectGroup(restored, other.getValue()));
+        return findRestoredOffsets(sink, restored, other.getValue());
       }
       if (other.getValue().hasAdvanced()) {
         requireDuplicatesAllowed(restored.id());
       }
     }
+    if (!services.allowsDuplicates() && findPredecessorGroupId().isPresent()) {
+      throw TargetOffsets.createLossFailure("the offsets that the sink had before the restore");
+    }
     return listOldestOffsets();
   }
 
-  /** Returns the group whose offsets were {@code position} before the restore. */
-  private GroupRecord selectGroup(GroupRecord committed, Position position)
+  /**
+   * Returns offsets that skip no record after {@code position}, which is from before the restore.
+   */
+  private Map<Integer, Long> findRestoredOffsets(
+      TransactionalSink sink, GroupRecord committed, Position position)
       throws InterruptedException {
     GroupRecord pending = readGroup(SinkGroups.getPendingGroupId(committed.id()));
     if (hasIdentity(pending, SinkGroups.identifyPendingOffsets(position.offsets()))) {
-      return pending;
+      return checkLoss(pending);
     }
-    if (!hasIdentity(committed, SinkGroups.identifyCommittedOffsets(position.offsets()))) {
+    Map<Integer, Long> restoredOffsets = SinkCursor.getOffsets(SinkCursor.decodeAll(committed));
+    boolean isRenumbered =
+        !hasIdentity(committed, SinkGroups.identifyCommittedOffsets(restoredOffsets));
+    if (isRenumbered) {
+      if (hasIdentity(committed, SinkGroups.identifyCommittedOffsets(position.offsets()))) {
+        return checkLoss(committed);
+      }
+      boolean isBehind = SinkGroups.isBeforeRestoredGroup(position.offsets(), committed);
+      if (isBehind && !services.allowsDuplicates()) {
+        throw TargetOffsets.createLossFailure("the offsets that the sink had at the backup");
+      }
       requireDuplicatesAllowed(committed.id());
+      Map<Integer, Long> offsets = checkLoss(committed);
+      return isBehind ? listOldestOffsets() : offsets;
     }
-    return committed;
+    var offsets = new HashMap<Integer, Long>();
+    TargetOffsets.chooseOffsets(sink, position, checkLoss(committed), services.allowsDuplicates())
+        .forEach(
+            (partition, offset) -> {
+              long restoredOffset = restoredOffsets.getOrDefault(partition, 0L);
+              if (offset > restoredOffset) {
+                requireDuplicatesAllowed(committed.id());
+              }
+              offsets.put(partition, Math.min(offset, restoredOffset));
+            });
+    return offsets;
   }
 
   private Map<Integer, Long> checkLoss(GroupRecord restored) {
@@ -152,7 +196,7 @@ record SinkPreparation(SinkServices services, Supplier<List<Long>> oldestOffsets
   }
 
   private void requireDuplicatesAllowed(String sinkId) {
-    if (!services.getDefinition().options().allowsDuplicates()) {
+    if (!services.allowsDuplicates()) {
       throw ConnectorException.createRefusal(
           ("the sink %s of another cluster may have copied records that this one would repeat;"
                + " --allow-duplicates resumes at the offsets in the backup, or else at the oldest"
@@ -166,6 +210,10 @@ record SinkPreparation(SinkServices services, Supplier<List<Long>> oldestOffsets
     return IntStream.range(0, offsets.size())
         .boxed()
         .collect(Collectors.toMap(index -> index, offsets::get));
+  }
+
+  private Map<Integer, SinkCursor> readCursors() throws InterruptedException {
+    return SinkCursor.decodeAll(readGroup(services.getGroupId()));
   }
 
   private GroupRecord readGroup(String groupId) throws InterruptedException {

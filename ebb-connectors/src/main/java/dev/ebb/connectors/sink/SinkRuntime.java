@@ -18,6 +18,7 @@ import dev.ebb.gateway.rpc.TopicClient;
 import dev.ebb.gateway.rpc.TopicReader;
 import dev.ebb.worker.topic.TopicService.TopicDescriptor;
 import java.io.IOException;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -27,10 +28,14 @@ import java.util.ServiceLoader;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Runs a sink on one worker: in one lane if it is transactional, and else in one per partition. */
 public final class SinkRuntime implements ConnectorRuntime {
   private static final int SHARED_LANE = -1;
+
+  /** A preparation runs off the loop, and so cannot use the loop's generator. */
+  private static final SecureRandom RANDOM = new SecureRandom();
 
   private final ConnectorEnvironment environment;
   private final LoadedSettings settings;
@@ -138,6 +143,9 @@ public final class SinkRuntime implements ConnectorRuntime {
   private SinkServices createServices(Connector connector) {
     EventLoop loop = environment.loop();
     ControlPlane control = environment.control();
+    String lanePrefix =
+        getWriterPrefix(control.getSelf()) + Long.toHexString(RANDOM.nextLong()) + ".";
+    var writerCount = new AtomicLong();
     return new SinkServices(
         loop,
         environment.topics(),
@@ -146,22 +154,21 @@ public final class SinkRuntime implements ConnectorRuntime {
         connector,
         sink,
         this::startCall,
-        () -> getWriterPrefix(control.getSelf()) + Long.toHexString(loop.getRandom().nextLong()),
-        this::isOnOtherLiveWorker);
+        () -> lanePrefix + writerCount.incrementAndGet(),
+        writerId -> !writerId.startsWith(lanePrefix) && isOnLiveWorker(writerId),
+        lanes::size);
   }
 
   private <T> CompletableFuture<T> startCall(Callable<T> call) {
     return environment.loop().offload(() -> settings.callWithPlugins(call));
   }
 
-  private boolean isOnOtherLiveWorker(String writerId) {
-    ControlPlane control = environment.control();
-    return !writerId.startsWith(getWriterPrefix(control.getSelf()))
-        && control.getMembers().stream()
-            .anyMatch(
-                member ->
-                    member.status() != Member.Status.FENCED
-                        && writerId.startsWith(getWriterPrefix(member)));
+  private boolean isOnLiveWorker(String writerId) {
+    return environment.control().getMembers().stream()
+        .anyMatch(
+            member ->
+                member.status() != Member.Status.FENCED
+                    && writerId.startsWith(getWriterPrefix(member)));
   }
 
   private static String getWriterPrefix(Member worker) {

@@ -9,14 +9,16 @@ import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.worker.topic.OutputReader;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
- * What the lanes of one sink share.
+ * What a lane, or the preparation, needs of its sink and its worker.
  *
  * @param writerIds supplies a new id for each writer
- * @param isOnOtherLiveWorker tells whether the writer with an id may yet release its partitions
+ * @param isInOtherLiveLane tells whether the writer with an id may yet release its partitions
+ * @param laneCount supplies the number of the sink's lanes on this worker
  */
 record SinkServices(
     EventLoop loop,
@@ -27,7 +29,8 @@ record SinkServices(
     Sink sink,
     BlockingCalls calls,
     Supplier<String> writerIds,
-    Predicate<String> isOnOtherLiveWorker) {
+    Predicate<String> isInOtherLiveLane,
+    IntSupplier laneCount) {
   /** Calls the sink off the loop. */
   interface BlockingCalls {
     <T> CompletableFuture<T> startCall(Callable<T> call);
@@ -35,6 +38,10 @@ record SinkServices(
 
   ConnectorDefinition getDefinition() {
     return connector.definition();
+  }
+
+  boolean allowsDuplicates() {
+    return getDefinition().options().allowsDuplicates();
   }
 
   String getGroupId() {

@@ -7,7 +7,6 @@ import dev.ebb.cluster.catalog.CommittedOffset;
 import dev.ebb.cluster.catalog.ConnectorChange;
 import dev.ebb.cluster.catalog.SinkCursor;
 import dev.ebb.cluster.io.EventLoop;
-import dev.ebb.connectors.common.ConnectorException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
@@ -16,6 +15,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -38,6 +38,15 @@ final class WriterClaims {
 
   static final Duration POLL_INTERVAL = Duration.ofMillis(10);
 
+  /**
+   * The same for a sink that is not transactional. No fence stops its write, which the successor's
+   * records would overtake.
+   */
+  private static final Duration UNFENCED_RELEASE_TIMEOUT = Duration.ofMinutes(5);
+
+  private static final Duration MAX_POLL_INTERVAL = Duration.ofMillis(500);
+  private static final int POLLS_PER_WAIT_DURATION = 10;
+
   private final SinkServices services;
   private final EventLoop loop;
   private final String writerId;
@@ -52,6 +61,7 @@ final class WriterClaims {
 
   private boolean isAcquiring;
   private boolean isCommitting;
+  private boolean isReleasing;
   private boolean isClosed;
 
   /** After {@code onFailure}, the writer must be replaced. */
@@ -123,11 +133,24 @@ final class WriterClaims {
         outcome -> {
           isCommitting = false;
           if (outcome.isAccepted()) {
-            onChange.run();
+            reportChange();
           } else {
             onFailure.accept(new IOException("another writer has taken over a partition"));
           }
         });
+  }
+
+  /** Returns how long the longest wait for another writer's release has lasted. */
+  Duration measureWaitDuration() {
+    long nowNanos = loop.getNanoTime();
+    return Duration.ofNanos(
+        waitStartNanos.values().stream().mapToLong(start -> nowNanos - start).max().orElse(0));
+  }
+
+  /** Releases all partitions, whenever the coordinators answer. The writer has finished. */
+  void releasePartitions() {
+    isReleasing = true;
+    reportChange();
   }
 
   void close() {
@@ -148,13 +171,19 @@ final class WriterClaims {
     if (!released.isEmpty()) {
       claimPartitions(released, (_, cursor) -> cursor.offset());
     } else if (abandoned.isEmpty()) {
-      loop.schedule(POLL_INTERVAL, this::finishAcquisition);
+      long delayNanos =
+          Math.clamp(
+              measureWaitDuration().toNanos() / POLLS_PER_WAIT_DURATION,
+              POLL_INTERVAL.toNanos(),
+              MAX_POLL_INTERVAL.toNanos());
+      loop.schedule(Duration.ofNanos(delayNanos), this::finishAcquisition);
     } else if (services.sink() instanceof TransactionalSink sink) {
       whenDone(
-          services.calls().startCall(() -> takeOver(sink, abandoned.values())),
+          services.calls().startCall(() -> takeOver(sink, abandoned)),
           offsets ->
               claimPartitions(
-                  abandoned, (partition, _) -> offsets.getOrDefault(partition.getIndex(), 0L)));
+                  abandoned,
+                  (partition, _) -> Objects.requireNonNull(offsets.get(partition.getIndex()))));
     } else {
       claimPartitions(abandoned, (_, cursor) -> cursor.offset());
     }
@@ -163,22 +192,26 @@ final class WriterClaims {
   /** This writer has a missing partition only while its release is pending. */
   private boolean shouldAwaitRelease(SinkPartition partition, String holderId) {
     long nowNanos = loop.getNanoTime();
+    Duration timeout =
+        services.sink() instanceof TransactionalSink ? RELEASE_TIMEOUT : UNFENCED_RELEASE_TIMEOUT;
     return holderId.equals(writerId)
-        || (services.isOnOtherLiveWorker().test(holderId)
+        || (services.isInOtherLiveLane().test(holderId)
             && nowNanos - waitStartNanos.computeIfAbsent(partition, _ -> nowNanos)
-                < RELEASE_TIMEOUT.toNanos());
+                < timeout.toNanos());
   }
 
-  private Map<Integer, Long> takeOver(TransactionalSink sink, Collection<SinkCursor> cursors)
+  private Map<Integer, Long> takeOver(
+      TransactionalSink sink, Map<SinkPartition, SinkCursor> cursors)
       throws IOException, InterruptedException {
-    fenceWriters(sink, cursors);
-    TransactionalSink.Position position = sink.readPositions().get(services.clusterId());
-    if (position == null) {
-      throw ConnectorException.createFailure(
-          "the target has lost the sink's offsets; starting the sink again copies from the oldest"
-              + " record");
-    }
-    return position.offsets();
+    fenceWriters(sink, cursors.values());
+    var confirmedOffsets = new HashMap<Integer, Long>();
+    cursors.forEach(
+        (partition, cursor) -> confirmedOffsets.put(partition.getIndex(), cursor.offset()));
+    return TargetOffsets.chooseOffsets(
+        sink,
+        sink.readPositions().get(services.clusterId()),
+        confirmedOffsets,
+        services.allowsDuplicates());
   }
 
   static void fenceWriters(TransactionalSink sink, Collection<SinkCursor> cursors)
@@ -214,7 +247,15 @@ final class WriterClaims {
 
   private void finishAcquisition() {
     isAcquiring = false;
-    onChange.run();
+    reportChange();
+  }
+
+  private void reportChange() {
+    if (isReleasing) {
+      commitProgress(Set.copyOf(storedCursors.keySet()));
+    } else {
+      onChange.run();
+    }
   }
 
   private CompletableFuture<Outcome> swapCursors(

@@ -52,9 +52,10 @@ final class PartitionCopier {
 
   /** Continues at the stored position, unless the assignment's is later. */
   void start(SourceAssignment assignment, boolean allowsLoss, KafkaBatchDecoder decoder) {
+    long startTimeMs = StartPlanner.getStartTimeMs(assignment);
     SourcePosition start =
         SourcePosition.decodeStart(
-            assignment.startPositions().get(partition.partition()), assignment.startTimeMs() > 0);
+            assignment.startPositions().get(partition.partition()), startTimeMs > 0);
     feed.readPosition(
         stored ->
             stored.ifPresentOrElse(
@@ -66,7 +67,7 @@ final class PartitionCopier {
                       new PartitionReader(
                           partition,
                           isBeforeStart ? start : position,
-                          assignment.startTimeMs(),
+                          startTimeMs,
                           allowsLoss,
                           decoder);
                 },

@@ -226,13 +226,22 @@ final class PartitionReader {
     if (record.offset() < position.getVerificationOffset()) {
       return false;
     }
-    if ((!isVerified || record.offset() < position.offset()) && position.conflictsWith(record)) {
+    if ((!isVerified || record.offset() < position.offset())
+        && conflictsWithPosition(record, message)) {
       acceptTruncation(record.offset());
       return false;
     }
     isVerified = true;
     return record.offset() >= position.offset()
         && !(position.isAwaitingStart() && message.timestampMs() < startTimeMs);
+  }
+
+  /** Release 0.4.0 stored some checksums with no timestamp in place of one before 1970. */
+  private boolean conflictsWithPosition(CopiedRecord record, Message message) {
+    long clampedMs = Math.max(message.timestampMs(), Message.NO_TIMESTAMP);
+    var clamped = new Message(message.key(), message.value(), message.headers(), clampedMs);
+    return position.conflictsWith(record)
+        && position.conflictsWith(identifyRecord(record.offset(), record.leaderEpoch(), clamped));
   }
 
   private boolean checkSize(CopiedRecord record, Message message) {
@@ -298,7 +307,7 @@ final class PartitionReader {
         wrapBytes(Utils.toNullableArray(record.key())),
         wrapBytes(Utils.toNullableArray(record.value())),
         headers,
-        Math.max(record.timestamp(), Message.NO_TIMESTAMP));
+        record.timestamp());
   }
 
   private static @Nullable Bytes wrapBytes(byte @Nullable [] bytes) {

@@ -83,11 +83,14 @@ final class SourcePreparation {
     registerPartitions(partitions);
     StartPlanner planner = planStart();
     Long rewindTimeMs = connector.rewindTimeMs();
+    SourceAssignment resumed =
+        previous != null && previous.topicId().equals(topicId) ? previous : null;
     if (rewindTimeMs != null) {
-      return planner.createRewind(rewindTimeMs, positions);
+      return planner.createRewind(
+          rewindTimeMs, positions, resumed == null ? List.of() : resumed.startPositions());
     }
-    return previous != null && previous.topicId().equals(topicId) && startTimeMs == storedMs
-        ? planner.extendAssignment(previous, positions)
+    return resumed != null && startTimeMs == storedMs
+        ? planner.extendAssignment(resumed, positions)
         : planner.createAssignment(Math.max(0, startTimeMs), positions);
   }
 

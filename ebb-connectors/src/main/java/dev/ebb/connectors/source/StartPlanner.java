@@ -78,34 +78,58 @@ record StartPlanner(String topicId, boolean allowsLoss, long nowMs, OffsetLister
     return new SourceAssignment(topicId, startTimeMs, selectUnstarted(offsets, positions, 0));
   }
 
+  /**
+   * Returns the time whose first record a partition awaits, or 0. A rewind ends that wait, and
+   * release 0.4.0 stored the rewind's time in its place.
+   */
+  static long getStartTimeMs(SourceAssignment assignment) {
+    boolean isRewound =
+        assignment.startPositions().stream()
+            .anyMatch(encoded -> SourcePosition.decodeStart(encoded, false).truncationCount() > 0);
+    return isRewound ? 0 : assignment.startTimeMs();
+  }
+
   SourceAssignment extendAssignment(SourceAssignment previous, List<SourcePosition> positions)
       throws IOException, InterruptedException {
+    long startTimeMs = getStartTimeMs(previous);
     var startPositions = new ArrayList<>(previous.startPositions());
     if (positions.size() > startPositions.size()) {
       startPositions.addAll(
-          selectUnstarted(
-              findOffsets(previous.startTimeMs(), _ -> false), positions, startPositions.size()));
+          selectUnstarted(findOffsets(startTimeMs, _ -> false), positions, startPositions.size()));
     }
-    return new SourceAssignment(topicId, previous.startTimeMs(), startPositions);
+    return new SourceAssignment(topicId, startTimeMs, startPositions);
   }
 
-  /** The positions count as truncated, which orders them after the stored ones. */
-  SourceAssignment createRewind(long timeMs, List<SourcePosition> positions)
+  /**
+   * The positions count as truncated, which orders them after the stored ones. A partition that has
+   * not reached {@code timeMs} stays, unless loss is allowed.
+   *
+   * @param previousStarts the start positions so far, which a task may not have stored yet
+   */
+  SourceAssignment createRewind(
+      long timeMs, List<SourcePosition> positions, List<Long> previousStarts)
       throws IOException, InterruptedException {
+    List<Long> oldestOffsets = findOffsets(0, _ -> true);
     List<Long> offsets = findOffsets(timeMs, _ -> true);
-    return new SourceAssignment(
-        topicId,
-        timeMs,
-        IntStream.range(0, positions.size())
-            .mapToObj(
-                index ->
-                    new SourcePosition(
-                            offsets.get(index),
-                            positions.get(index).truncationCount() + 1,
-                            null,
-                            false)
-                        .encodeOffset())
-            .toList());
+    var startPositions = new ArrayList<Long>();
+    for (int index = 0; index < positions.size(); index++) {
+      SourcePosition current =
+          SourcePosition.decodeStart(
+              Math.max(
+                  positions.get(index).encodeOffset(),
+                  index < previousStarts.size() ? previousStarts.get(index) : 0),
+              false);
+      long maxOffset =
+          allowsLoss ? Long.MAX_VALUE : Math.max(current.offset(), oldestOffsets.get(index));
+      startPositions.add(
+          new SourcePosition(
+                  Math.min(offsets.get(index), maxOffset),
+                  current.truncationCount() + 1,
+                  null,
+                  false)
+              .encodeOffset());
+    }
+    return new SourceAssignment(topicId, 0, startPositions);
   }
 
   private static List<Long> selectUnstarted(

@@ -16,6 +16,7 @@ import org.apache.kafka.clients.producer.MockProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
+import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -56,6 +57,15 @@ class KafkaSinkWriterTest {
         .usingRecursiveFieldByFieldElementComparator()
         .containsExactly(copy, offset);
     assertThat(producer.commitCount()).isOne();
+  }
+
+  @Test
+  void movesATimestampBefore1970ToAHeader() throws Exception {
+    var message = new Message(null, null, List.of(), -5);
+    writer.writeBatches(List.of(new SinkBatch(0, 0, 1, List.of(message))));
+
+    assertThat(producer.history().getFirst().headers())
+        .containsExactly(new RecordHeader("ebb-timestamp", "-5".getBytes(StandardCharsets.UTF_8)));
   }
 
   @Test

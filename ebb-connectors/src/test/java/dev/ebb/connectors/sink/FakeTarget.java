@@ -22,7 +22,7 @@ import java.util.function.BooleanSupplier;
 final class FakeTarget {
   static final String CLUSTER_ID = "own";
 
-  /** How a sink keeps a replaced writer out. */
+  /** How a sink keeps a replaced writer out. A fencing one can lose offsets alone, as Kafka can. */
   enum Kind {
     FENCING,
     COMPARING,
@@ -39,6 +39,27 @@ final class FakeTarget {
   BooleanSupplier shouldFail = () -> false;
 
   int openWriterCount;
+
+  /** The state before each commit. */
+  private final List<Snapshot> history = new ArrayList<>();
+
+  private record Snapshot(int valueCount, TransactionalSink.Position position) {}
+
+  /** Loses up to {@code commitCount} of the latest commits, with their offsets. */
+  void rollBack(int commitCount) {
+    for (int index = 0; index < commitCount && !history.isEmpty(); index++) {
+      Snapshot snapshot = history.removeLast();
+      values.subList(snapshot.valueCount, values.size()).clear();
+      positions.put(CLUSTER_ID, snapshot.position);
+    }
+  }
+
+  /** Keeps the records of {@code partition}, and replaces or, for null, removes its offset. */
+  void replaceOffset(int partition, Long offset) {
+    var offsets = new HashMap<>(positions.get(CLUSTER_ID).offsets());
+    offsets.compute(partition, (_, _) -> offset);
+    positions.put(CLUSTER_ID, new TransactionalSink.Position(offsets, true));
+  }
 
   Sink createSink(Kind kind) {
     return kind == Kind.NONE ? writerId -> openWriter(kind, writerId) : new AtomicSink(kind);
@@ -88,6 +109,7 @@ final class FakeTarget {
     if (!Collections.disjoint(written, rejectedValues)) {
       throw new RejectedRecordException("too large");
     }
+    history.add(new Snapshot(values.size(), positions.get(CLUSTER_ID)));
     values.addAll(written);
     positions.put(CLUSTER_ID, new TransactionalSink.Position(offsets, true));
   }
@@ -119,6 +141,11 @@ final class FakeTarget {
     @Override
     public void storeStartOffsets(Map<Integer, Long> offsets) {
       positions.putIfAbsent(CLUSTER_ID, new Position(offsets, false));
+    }
+
+    @Override
+    public boolean losesOffsetsWithRecords() {
+      return kind == Kind.COMPARING;
     }
 
     @Override

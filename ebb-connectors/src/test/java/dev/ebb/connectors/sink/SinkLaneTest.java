@@ -15,12 +15,18 @@ import dev.ebb.simulation.Machine;
 import dev.ebb.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -46,11 +52,48 @@ class SinkLaneTest {
   private int workerCount;
   private int writerCount;
 
-  private record Worker(Machine machine, SinkLane lane) {
+  private final Set<String> killedHosts = new HashSet<>();
+  private Kind sinkKind;
+
+  /** Passes before a call of the sink takes effect. */
+  private Supplier<Duration> callDelays = () -> Duration.ZERO;
+
+  /** Has lanes as {@link SinkRuntime} has. */
+  private final class Worker {
+    final Machine machine = simulation.addMachine("worker-" + ++workerCount);
+    final Map<Integer, SinkLane> lanes = new TreeMap<>();
+
     void assignPartitions(Set<Integer> partitions) {
-      machine
-          .getLoop()
-          .execute(() -> lane.assignPartitions(FakeOutputs.TOPIC, new TreeSet<>(partitions)));
+      machine.getLoop().execute(() -> assignLanes(new TreeSet<>(partitions)));
+    }
+
+    ConnectorRuntime.Progress takeProgress() {
+      List<ConnectorRuntime.Progress> parts =
+          lanes.values().stream().map(SinkLane::takeProgress).toList();
+      return new ConnectorRuntime.Progress(
+          parts.stream().mapToLong(ConnectorRuntime.Progress::lagRecords).sum(),
+          0,
+          parts.stream().flatMap(part -> part.problems().stream()).toList());
+    }
+
+    void killMachine() {
+      machine.kill();
+      killedHosts.add(machine.getHost());
+    }
+
+    private void assignLanes(Set<Integer> partitions) {
+      boolean isShared = sinkKind != Kind.NONE;
+      Set<Integer> laneIds = isShared ? Set.of(0) : partitions;
+      for (int laneId : List.copyOf(lanes.keySet())) {
+        if (!laneIds.contains(laneId)) {
+          lanes.remove(laneId).stopCopying();
+        }
+      }
+      for (int laneId : laneIds) {
+        lanes
+            .computeIfAbsent(laneId, _ -> createLane(this))
+            .assignPartitions(FakeOutputs.TOPIC, isShared ? partitions : Set.of(laneId));
+      }
     }
   }
 
@@ -59,12 +102,88 @@ class SinkLaneTest {
         .flatMap(kind -> IntStream.range(0, 40).mapToObj(seed -> Arguments.of(kind, seed)));
   }
 
-  /**
-   * Workers disagree about the owners, pause, die, and do not learn whether writes have committed.
-   */
   @ParameterizedTest
   @MethodSource("listFaultCases")
   void deliversEachRecordInOrderUnderFaults(Kind kind, int seed) {
+    runFaults(kind, seed, _ -> {});
+
+    verifyTargetIsComplete();
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void copiesAgainWhatTheTargetLosesWithItsOffsets(int seed) {
+    Worker owner = runFaults(Kind.COMPARING, seed, random -> target.rollBack(random.nextInt(20)));
+    verifyTargetIsComplete();
+
+    target.rollBack(1 + seed);
+    simulation.runFor(SETTLING_TIME);
+
+    assertThat(owner.takeProgress()).isEqualTo(new ConnectorRuntime.Progress(0, 0, List.of()));
+    verifyTargetIsComplete();
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void repeatsNoRecordIfTheTargetLosesOffsetsAlone(int seed) {
+    Worker owner =
+        runFaults(
+            Kind.FENCING,
+            seed,
+            random -> {
+              int partition = random.nextInt(4);
+              long offset = coordinators.readCursors().get(partition).offset();
+              if (offset > 0 && random.nextInt(4) == 0) {
+                target.replaceOffset(
+                    partition, random.nextBoolean() ? null : random.nextLong(offset));
+              }
+            });
+
+    for (int partition : ALL_PARTITIONS) {
+      List<String> values = target.listValues(partition);
+      assertThat(values)
+          .isEqualTo(outputs.listValues(partition).stream().limit(values.size()).toList());
+    }
+    ConnectorRuntime.Progress progress = owner.takeProgress();
+    if (progress.problems().isEmpty()) {
+      verifyTargetIsComplete();
+    } else {
+      assertThat(progress.problems().getFirst())
+          .asString()
+          .contains("FAILED", "--allow-duplicates");
+    }
+  }
+
+  /** Only a worker's death may repeat a record of a sink that no fence stops. */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void awaitsASlowWriteInEachMove(int seed) {
+    simulation = new Simulation(seed);
+    RandomGenerator random = simulation.getRandom();
+    startSink(Kind.NONE, false, List.of());
+    callDelays = () -> Duration.ofSeconds(random.nextInt(5) == 0 ? random.nextInt(30) : 0);
+    List<Worker> workers = List.of(startWorker(), startWorker());
+    for (int step = 0; step < 50; step++) {
+      outputs.appendRecords(0, 1);
+      Worker owner = workers.get(random.nextInt(2));
+      workers.forEach(worker -> worker.assignPartitions(worker == owner ? Set.of(0) : Set.of()));
+      simulation.runFor(Duration.ofMillis(random.nextInt(5000)));
+    }
+    callDelays = () -> Duration.ZERO;
+    simulation.runFor(Duration.ofMinutes(2));
+
+    assertThat(target.values).isEqualTo(outputs.listValues(0));
+  }
+
+  static IntStream listSeeds() {
+    return IntStream.range(0, 40);
+  }
+
+  /**
+   * Workers disagree about the owners, pause, die, and do not learn whether writes have committed.
+   * Returns the worker that finally owns all partitions.
+   */
+  private Worker runFaults(Kind kind, int seed, Consumer<RandomGenerator> targetFault) {
     simulation = new Simulation(seed);
     RandomGenerator random = simulation.getRandom();
     startSink(kind, false, List.of());
@@ -78,7 +197,7 @@ class SinkLaneTest {
         case 0 -> worker.machine.pause();
         case 1, 2 -> worker.machine.resume();
         case 3 -> {
-          worker.machine.kill();
+          worker.killMachine();
           workers.set(index, startWorker());
         }
         case 4, 5, 6, 7 ->
@@ -87,6 +206,7 @@ class SinkLaneTest {
                     .filter(_ -> random.nextBoolean())
                     .boxed()
                     .collect(Collectors.toSet()));
+        case 8 -> targetFault.accept(random);
         default -> {}
       }
       simulation.runFor(Duration.ofMillis(random.nextInt(300)));
@@ -97,10 +217,13 @@ class SinkLaneTest {
             worker.assignPartitions(worker.equals(workers.getFirst()) ? ALL_PARTITIONS : Set.of()));
     workers.forEach(worker -> worker.machine.resume());
     simulation.runFor(Duration.ofMinutes(2));
+    return workers.getFirst();
+  }
 
+  private void verifyTargetIsComplete() {
     for (int partition : ALL_PARTITIONS) {
       List<String> values = target.listValues(partition);
-      assertThat(kind == Kind.NONE ? values.stream().distinct().toList() : values)
+      assertThat(sinkKind == Kind.NONE ? values.stream().distinct().toList() : values)
           .isEqualTo(outputs.listValues(partition));
       assertThat(coordinators.readCursors().get(partition).offset())
           .isEqualTo(outputs.listValues(partition).size());
@@ -108,9 +231,9 @@ class SinkLaneTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"2, 1048576", "64, 131072"})
-  void boundsTheBytesThatItReadsAtOnce(int partitionCount, int expectedBytes) {
-    startSink(Kind.NONE, false, List.of());
+  @CsvSource({"COMPARING, 2, 1048576", "COMPARING, 64, 131072", "NONE, 64, 131072"})
+  void boundsTheBytesThatItReadsAtOnce(Kind kind, int partitionCount, int expectedBytes) {
+    startSink(kind, false, List.of());
     Set<Integer> partitions =
         IntStream.range(0, partitionCount).boxed().collect(Collectors.toSet());
     startWorker().assignPartitions(partitions);
@@ -153,7 +276,7 @@ class SinkLaneTest {
 
     assertThat(target.listValues(1)).isEqualTo(outputs.listValues(1).subList(0, 17));
     assertThat(target.values).hasSize(3 * 40 + 17);
-    ConnectorRuntime.Progress progress = worker.lane.takeProgress();
+    ConnectorRuntime.Progress progress = worker.takeProgress();
     assertThat(progress.lagRecords()).isEqualTo(23);
     assertThat(progress.problems())
         .singleElement()
@@ -168,7 +291,7 @@ class SinkLaneTest {
     simulation.runFor(SETTLING_TIME);
 
     assertThat(target.listValues(1)).isEqualTo(outputs.listValues(1));
-    assertThat(worker.lane.takeProgress().problems()).isEmpty();
+    assertThat(worker.takeProgress().problems()).isEmpty();
     assertThat(coordinators.catalog.describeBlockedSinks()).isEmpty();
   }
 
@@ -209,7 +332,7 @@ class SinkLaneTest {
     simulation.runFor(SETTLING_TIME);
 
     assertThat(target.values).isEqualTo(allowsLoss ? List.of("0:4") : List.of());
-    assertThat(worker.lane.takeProgress().problems())
+    assertThat(worker.takeProgress().problems())
         .hasSize(allowsLoss ? 0 : 1)
         .allMatch(problem -> problem.message().contains("--allow-loss"));
   }
@@ -222,7 +345,7 @@ class SinkLaneTest {
     worker.assignPartitions(Set.of(0));
     simulation.runUntil(() -> target.values.size() > 100, SETTLING_TIME);
     coordinators.changeConnector(new ConnectorChange.Stop());
-    simulation.await(worker.lane.stopCopying());
+    simulation.await(worker.lanes.get(0).stopCopying());
 
     assertThat(coordinators.readCursors().get(0))
         .isEqualTo(new SinkCursor(target.values.size(), null, false));
@@ -236,7 +359,7 @@ class SinkLaneTest {
     Worker first = startWorker();
     first.assignPartitions(Set.of(0));
     simulation.runFor(SETTLING_TIME);
-    first.machine.kill();
+    first.killMachine();
     var callCount = new AtomicInteger();
     target.shouldFail = () -> callCount.incrementAndGet() > 0;
     outputs.appendRecords(0, 7);
@@ -244,7 +367,7 @@ class SinkLaneTest {
     second.assignPartitions(Set.of(0));
     simulation.runFor(SETTLING_TIME);
 
-    ConnectorRuntime.Progress progress = second.lane.takeProgress();
+    ConnectorRuntime.Progress progress = second.takeProgress();
     assertThat(progress.lagRecords()).isEqualTo(7);
     assertThat(progress.problems())
         .singleElement()
@@ -262,32 +385,52 @@ class SinkLaneTest {
     Worker second = startWorker();
     second.assignPartitions(Set.of(1));
     simulation.runFor(SETTLING_TIME);
-    first.machine.kill();
+    first.killMachine();
     target.shouldFail = () -> true;
     outputs.appendRecords(0, 7);
     second.assignPartitions(Set.of(0, 1));
     simulation.runFor(SETTLING_TIME);
 
-    assertThat(second.lane.takeProgress().lagRecords()).isEqualTo(7);
+    assertThat(second.takeProgress().lagRecords()).isEqualTo(7);
   }
 
   private void startSink(Kind kind, boolean allowsLoss, List<String> skippedIds) {
+    sinkKind = kind;
     sink = target.createSink(kind);
-    target.positions.put(FakeTarget.CLUSTER_ID, new TransactionalSink.Position(Map.of(), false));
+    Map<Integer, Long> offsets =
+        ALL_PARTITIONS.stream().collect(Collectors.toMap(partition -> partition, _ -> 0L));
+    target.positions.put(FakeTarget.CLUSTER_ID, new TransactionalSink.Position(offsets, false));
     connector =
         coordinators.startSink(
             new ConnectorDefinition.Options(allowsLoss, false, null, skippedIds));
     coordinators.changeConnector(
-        new ConnectorChange.PrepareSink(connector.revision(), 0, List.of()));
+        new ConnectorChange.PrepareSink(
+            connector.revision(),
+            0,
+            ALL_PARTITIONS.stream()
+                .map(partition -> SinkCursor.START.encode(FakeCoordinators.TOPIC, partition))
+                .toList()));
   }
 
   private Worker startWorker() {
-    String prefix = "worker-" + ++workerCount + ".";
-    Machine machine = simulation.addMachine(prefix);
-    EventLoop loop = machine.getLoop();
+    return new Worker();
+  }
+
+  private SinkLane createLane(Worker worker) {
+    String prefix = worker.machine.getHost() + "/" + ++writerCount + "/";
+    EventLoop loop = worker.machine.getLoop();
     Executor network =
         action -> loop.schedule(Duration.ofMillis(simulation.getRandom().nextInt(20)), action);
-    var services =
+    var calls =
+        new SinkServices.BlockingCalls() {
+          @Override
+          public <T> CompletableFuture<T> startCall(Callable<T> call) {
+            var delayed = new CompletableFuture<Void>();
+            loop.schedule(callDelays.get(), () -> delayed.complete(null));
+            return delayed.thenCompose(_ -> loop.offload(call));
+          }
+        };
+    return new SinkLane(
         new SinkServices(
             loop,
             outputs.createReader(loop),
@@ -295,9 +438,10 @@ class SinkLaneTest {
             FakeTarget.CLUSTER_ID,
             connector,
             sink,
-            loop::offload,
+            calls,
             () -> prefix + ++writerCount,
-            writerId -> !writerId.startsWith(prefix));
-    return new Worker(machine, new SinkLane(services));
+            writerId ->
+                !writerId.startsWith(prefix) && !killedHosts.contains(writerId.split("/")[0]),
+            worker.lanes::size));
   }
 }

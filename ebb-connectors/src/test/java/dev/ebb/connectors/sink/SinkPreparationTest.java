@@ -3,6 +3,7 @@ package dev.ebb.connectors.sink;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.ebb.api.compat.Revision;
 import dev.ebb.api.sink.TransactionalSink.Position;
 import dev.ebb.cluster.catalog.CatalogChange;
 import dev.ebb.cluster.catalog.CommittedOffset;
@@ -23,6 +24,8 @@ class SinkPreparationTest {
   private static final long OLDEST_OFFSET = 3;
   private static final String ORIGINAL_GROUP =
       SinkGroups.getGroupId("original", FakeCoordinators.TOPIC, FakeCoordinators.TARGET);
+  private static final String OWN_GROUP =
+      SinkGroups.getGroupId(FakeTarget.CLUSTER_ID, FakeCoordinators.TOPIC, FakeCoordinators.TARGET);
 
   private final NettyEventLoop loop = new NettyEventLoop("test", _ -> {});
   private final FakeTarget target = new FakeTarget();
@@ -43,11 +46,7 @@ class SinkPreparationTest {
 
   @Test
   void fencesTheLastWriterAndTrustsTheTargetOverTheGroup() throws Exception {
-    addGroup(
-        SinkGroups.getGroupId(
-            FakeTarget.CLUSTER_ID, FakeCoordinators.TOPIC, FakeCoordinators.TARGET),
-        10,
-        "@paused");
+    addGroup(OWN_GROUP, 10, "@paused");
     target.positions.put(FakeTarget.CLUSTER_ID, new Position(Map.of(0, 15L), true));
 
     assertThat(prepareOffset(false, false)).isEqualTo(15);
@@ -113,6 +112,84 @@ class SinkPreparationTest {
     assertThat(prepareOffset(false, false)).isEqualTo(5100);
   }
 
+  @ParameterizedTest
+  @CsvSource({"FENCING, true", "FENCING, false", "COMPARING, true", "COMPARING, false"})
+  void needsPermissionIfTheTargetHasLostOffsets(Kind sinkKind, boolean isRestored)
+      throws Exception {
+    kind = sinkKind;
+    addGroup(isRestored ? ORIGINAL_GROUP : OWN_GROUP, 10, "10");
+
+    assertThatThrownBy(() -> prepareOffset(false, true)).hasMessageContaining("--allow-duplicates");
+    assertThat(target.positions).isEmpty();
+    assertThat(prepareOffset(true, false)).isEqualTo(OLDEST_OFFSET);
+  }
+
+  @Test
+  void needsPermissionIfTheTargetHasLostOnePartitionsOffset() {
+    kind = Kind.COMPARING;
+    addGroup(OWN_GROUP, 10, "");
+    target.positions.put(FakeTarget.CLUSTER_ID, new Position(Map.of(1, 15L), true));
+
+    assertThatThrownBy(() -> prepareOffset(false, false))
+        .hasMessageContainingAll("offset 10 of partition 0", "--allow-duplicates");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"FENCING, true", "FENCING, false", "COMPARING, true", "COMPARING, false"})
+  void resumesAtALowerOffsetOfTheTarget(Kind sinkKind, boolean isRestored) throws Exception {
+    kind = sinkKind;
+    addGroup(isRestored ? ORIGINAL_GROUP : OWN_GROUP, 10, "10");
+    target.positions.put(
+        isRestored ? "original" : FakeTarget.CLUSTER_ID, new Position(Map.of(0, 7L), true));
+    boolean mayRepeat = kind == Kind.FENCING;
+
+    if (mayRepeat) {
+      assertThatThrownBy(() -> prepareOffset(false, false))
+          .hasMessageContaining("--allow-duplicates");
+    }
+    assertThat(prepareOffset(mayRepeat, false)).isEqualTo(7);
+  }
+
+  @Test
+  void comparesARestoredTargetByPartition() throws Exception {
+    kind = Kind.COMPARING;
+    addGroup(ORIGINAL_GROUP, 10, "10");
+    target.positions.put("original", new Position(Map.of(0, 7L, 1, 3L), true));
+
+    assertThatThrownBy(() -> prepareOffset(false, false))
+        .hasMessageContaining("--allow-duplicates");
+    assertThat(prepareOffset(true, false)).isEqualTo(7);
+  }
+
+  @Test
+  void startsAtTheOldestRecordIfTheTargetIsBehindRenumberedOffsets() throws Exception {
+    restoreOriginal("101");
+
+    assertThatThrownBy(() -> prepareOffset(false, false))
+        .hasMessageContaining("--allow-duplicates");
+    assertThat(prepareOffset(true, false)).isEqualTo(OLDEST_OFFSET);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"FENCING, 15, 1", "NONE, 3, 0"})
+  void fencesTheWriterOfARemovedSink(Kind sinkKind, long expectedOffset, int fencedCount)
+      throws Exception {
+    kind = sinkKind;
+    addGroup(OWN_GROUP, SinkCursor.NO_OFFSET, "@cut-off");
+    target.positions.put(FakeTarget.CLUSTER_ID, new Position(Map.of(0, 15L), true));
+
+    assertThat(prepareOffset(false, false)).isEqualTo(expectedOffset);
+    assertThat(target.fencedWriterIds).hasSize(fencedCount);
+  }
+
+  @Test
+  void leavesAPartitionWithAWriterThatNoFenceStops() throws Exception {
+    kind = Kind.NONE;
+    addGroup(OWN_GROUP, 10, "@slow");
+
+    assertThat(prepareCursor(false, false)).isEqualTo(new SinkCursor(10, "slow", false));
+  }
+
   /** The original's offset 100 has become 5100. */
   private void restoreOriginal(String metadata) {
     addGroup(ORIGINAL_GROUP, 5100, metadata);
@@ -124,10 +201,17 @@ class SinkPreparationTest {
         List.of(new CommittedOffset(FakeCoordinators.TOPIC, 0, offset, metadata));
     coordinators.catalog.apply(
         FakeTarget.CLUSTER_ID,
+        Revision.LATEST.getNumber(),
         new CatalogChange.UpdateGroup(groupId, 0, 1, 0, null, offsets, null));
   }
 
   private long prepareOffset(boolean allowsDuplicates, boolean allowsLoss) throws Exception {
+    SinkCursor cursor = prepareCursor(allowsDuplicates, allowsLoss);
+    assertThat(cursor.writerId()).isNull();
+    return cursor.offset();
+  }
+
+  private SinkCursor prepareCursor(boolean allowsDuplicates, boolean allowsLoss) throws Exception {
     Connector connector =
         coordinators.startSink(
             new ConnectorDefinition.Options(allowsLoss, allowsDuplicates, null, List.of()));
@@ -141,11 +225,10 @@ class SinkPreparationTest {
             target.createSink(kind),
             loop::offload,
             () -> "writer",
-            _ -> false);
+            _ -> false,
+            () -> 1);
     coordinators.changeConnector(
         new SinkPreparation(services, () -> List.of(OLDEST_OFFSET)).prepareSink());
-    SinkCursor cursor = coordinators.readCursors().get(0);
-    assertThat(cursor.writerId()).isNull();
-    return cursor.offset();
+    return coordinators.readCursors().get(0);
   }
 }

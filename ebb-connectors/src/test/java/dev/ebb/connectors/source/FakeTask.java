@@ -19,6 +19,7 @@ import java.util.function.Consumer;
 /** A source task, which admits batches by their sequence numbers, and acknowledges them later. */
 final class FakeTask {
   final List<String> values = new ArrayList<>();
+  final List<Long> timestampsMs = new ArrayList<>();
   final List<SourceBatch> inputs = new ArrayList<>();
   BooleanSupplier hasCapacity = () -> true;
 
@@ -56,6 +57,7 @@ final class FakeTask {
       List<Message> messages = decoder.decodeBatch(input.records());
       assertThat(messages).hasSize(batch.recordCount());
       messages.forEach(message -> values.add(message.value().decodeUtf8()));
+      messages.forEach(message -> timestampsMs.add(message.timestampMs()));
     }
     return new ProduceResult.Acknowledged(0);
   }

@@ -2,11 +2,14 @@ package dev.ebb.connectors.source;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ebb.api.Message;
+import dev.ebb.api.codec.Bytes;
 import dev.ebb.cluster.catalog.Connector;
 import dev.ebb.cluster.catalog.ConnectorDefinition;
 import dev.ebb.cluster.catalog.SourceAssignment;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.connectors.source.FakeBroker.Log;
+import dev.ebb.gateway.batch.BatchEncoder;
 import dev.ebb.gateway.batch.PendingBatches;
 import dev.ebb.simulation.Simulation;
 import dev.ebb.worker.topic.InputSchedule;
@@ -20,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.TimestampType;
@@ -179,6 +183,38 @@ class KafkaSourceTest {
     restartSource(false);
 
     assertThat(task.values).containsExactly("a", "b", "c", "b", "c");
+  }
+
+  @Test
+  void filtersNoRecordByTheTimeOfARewind() {
+    assignment = createAssignment(9000, new SourcePosition(0, 1, null, false).encodeOffset(), 0L);
+    log.appendBatch("backfill");
+    broker.logs.getLast().appendBatch("added partition");
+    restartSource(false);
+
+    assertThat(task.values).containsExactly("backfill");
+    assertThat(tasks.getLast().values).containsExactly("added partition");
+  }
+
+  /** The first batch is passed on whole, and the rewind divides it. */
+  @Test
+  void keepsTimestampsBefore1970AcrossRestarts() {
+    List<Message> messages =
+        Stream.of(-1000L, -2000L)
+            .map(timeMs -> new Message(null, Bytes.encodeUtf8("birth"), List.of(), timeMs))
+            .toList();
+    Bytes batch = BatchEncoder.encodePayload(messages, 100);
+    log.addBatch(MemoryRecords.readableRecords(batch.toByteBuffer().slice()));
+    restartSource(false);
+    restartSource(false);
+    assertThat(source.takeProgress().problems()).isEmpty();
+
+    assignment = createAssignment(0, new SourcePosition(1, 1, null, false).encodeOffset(), 0L);
+    restartSource(false);
+    restartSource(false);
+
+    assertThat(source.takeProgress().problems()).isEmpty();
+    assertThat(task.timestampsMs).containsExactly(-1000L, -2000L, -2000L);
   }
 
   @Test

@@ -57,7 +57,9 @@ class StartPlannerTest {
   @Test
   void ordersARewindAfterTheStoredPositions() throws Exception {
     SourceAssignment assignment =
-        createPlanner(false).createRewind(11_000, List.of(COPIED, COPIED.truncateTo(5), NONE));
+        createPlanner(false)
+            .createRewind(
+                11_000, List.of(COPIED, COPIED.truncateTo(12), NONE), List.of(0L, 0L, 12L));
 
     assertThat(assignment.startPositions())
         .map(encoded -> SourcePosition.decodeStart(encoded, false))
@@ -65,6 +67,31 @@ class StartPlannerTest {
             new SourcePosition(11, 1, null, false),
             new SourcePosition(11, 2, null, false),
             new SourcePosition(11, 1, null, false));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 12 10 10", "true, 15 15 15"})
+  void rewindSkipsRetainedRecordsOnlyIfLossIsAllowed(boolean allowsLoss, String expectedOffsets)
+      throws Exception {
+    List<SourcePosition> positions = List.of(COPIED, new SourcePosition(5, 0, null, false), NONE);
+
+    assertThat(
+            createPlanner(allowsLoss).createRewind(15_000, positions, List.of()).startPositions())
+        .map(encoded -> Long.toString(SourcePosition.decodeStart(encoded, false).offset()))
+        .containsExactly(expectedOffsets.split(" "));
+  }
+
+  @Test
+  void copiesAPartitionThatIsAddedAfterARewindFromItsStart() throws Exception {
+    StartPlanner planner = createPlanner(true);
+    SourceAssignment rewound = planner.createRewind(15_000, List.of(COPIED, COPIED), List.of());
+    var storedByEarlierRelease = new SourceAssignment("id", 15_000, rewound.startPositions());
+
+    for (SourceAssignment previous : List.of(rewound, storedByEarlierRelease)) {
+      SourceAssignment extended = planner.extendAssignment(previous, List.of(NONE, NONE, NONE));
+      assertThat(extended.startPositions().getLast()).isEqualTo(10);
+      assertThat(extended.startTimeMs()).isZero();
+    }
   }
 
   @Test

@@ -212,7 +212,7 @@ public final class ClusterState {
       case Command.DrainMember drain -> drainMember(drain.member(), drain.isStopping());
       case Command.CancelDrain cancel -> membership.uncordon(cancel.member());
       case Command.ChangeLog change -> changeLog(change.change());
-      case Command.ChangeCatalog change -> catalog.apply(clusterId, change.change());
+      case Command.ChangeCatalog change -> catalog.apply(clusterId, featureLevel, change.change());
       case Command.AssignTask assign -> ownerships.assign(assign);
       case Command.TransferTask transfer -> ownerships.transfer(transfer);
       case Command.RetainTask retain -> ownerships.retain(retain);

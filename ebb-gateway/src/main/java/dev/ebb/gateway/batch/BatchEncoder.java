@@ -34,20 +34,27 @@ public final class BatchEncoder {
 
   /**
    * The batch has no leader epoch. Offsets are never truncated, so consumers have nothing to
-   * validate after a leader change, and skip that round trip.
+   * validate after a leader change, and skip that round trip. Clients reject every negative
+   * timestamp but {@link RecordBatch#NO_TIMESTAMP}.
    */
   public static MemoryRecords encodeBatch(
       long baseOffset, List<Message> messages, int estimatedSize) {
+    return encodeBatch(baseOffset, messages, estimatedSize, RecordBatch.NO_TIMESTAMP);
+  }
+
+  private static MemoryRecords encodeBatch(
+      long baseOffset, List<Message> messages, int estimatedSize, long minTimestampMs) {
     if (messages.isEmpty()) {
       return MemoryRecords.EMPTY;
     }
     ByteBuffer batch = ByteBuffer.allocate(estimatedSize).position(BatchHeader.SIZE_BYTES);
-    long baseTimestampMs = getTimestampMs(messages.getFirst());
+    long baseTimestampMs = Math.max(messages.getFirst().timestampMs(), RecordBatch.NO_TIMESTAMP);
     long maxTimestampMs = baseTimestampMs;
     int offsetDelta = 0;
     for (Message message : messages) {
-      maxTimestampMs = Math.max(maxTimestampMs, getTimestampMs(message));
-      writeRecord(message, getTimestampMs(message) - baseTimestampMs, offsetDelta++, batch);
+      long timestampMs = Math.max(message.timestampMs(), minTimestampMs);
+      maxTimestampMs = Math.max(maxTimestampMs, timestampMs);
+      writeRecord(message, timestampMs - baseTimestampMs, offsetDelta++, batch);
     }
     DefaultRecordBatch.writeHeader(
         batch.flip().duplicate(),
@@ -72,7 +79,8 @@ public final class BatchEncoder {
 
   /** Returns a payload for the log. {@code estimatedSize} is the sum of {@link #estimateSize}. */
   public static Bytes encodePayload(List<Message> messages, int estimatedSize) {
-    ByteBuffer batch = encodeBatch(0, messages, BatchHeader.SIZE_BYTES + estimatedSize).buffer();
+    ByteBuffer batch =
+        encodeBatch(0, messages, BatchHeader.SIZE_BYTES + estimatedSize, Long.MIN_VALUE).buffer();
     return new Bytes(batch.array(), batch.arrayOffset() + batch.position(), batch.remaining());
   }
 
@@ -115,10 +123,5 @@ public final class BatchEncoder {
 
   private static int getEncodedSize(@Nullable Bytes bytes) {
     return ByteUtils.sizeOfVarint(getLength(bytes)) + getLength(bytes);
-  }
-
-  /** Clients reject every other negative timestamp. */
-  private static long getTimestampMs(Message message) {
-    return Math.max(message.timestampMs(), RecordBatch.NO_TIMESTAMP);
   }
 }

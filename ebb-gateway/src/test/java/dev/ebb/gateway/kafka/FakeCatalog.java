@@ -1,5 +1,6 @@
 package dev.ebb.gateway.kafka;
 
+import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.Outcome;
 import dev.ebb.cluster.catalog.Catalog;
 import dev.ebb.cluster.catalog.CatalogAnswer;
@@ -48,7 +49,7 @@ public final class FakeCatalog implements CatalogClient {
   @Override
   public CompletableFuture<Outcome> changeCatalog(CatalogChange change) {
     return CompletableFuture.supplyAsync(
-        () -> catalog.apply("cluster", change),
+        () -> catalog.apply("cluster", Revision.LATEST.getNumber(), change),
         areChangesDelayed ? delayedChanges::add : this::runOnLeader);
   }
 

@@ -1,0 +1,73 @@
+package dev.ebb.connectors.common;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import dev.ebb.cluster.catalog.ConnectorDefinition;
+import dev.ebb.cluster.control.ConnectorReport.Problem;
+import dev.ebb.cluster.control.ConnectorReport.Severity;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class LoadedSettingsTest {
+  private LoadedSettings settings;
+
+  @BeforeEach
+  void loadSettings(@TempDir Path directory) throws IOException {
+    settings = new LoadedSettings(ConnectorDefinition.Settings.NONE, null, directory);
+  }
+
+  @AfterEach
+  void closeSettings() throws IOException {
+    settings.close();
+  }
+
+  @Test
+  void turnsAPluginsErrorIntoAFailureOfItsConnector() {
+    assertThat(
+            findProblem(
+                () -> {
+                  throw new NoClassDefFoundError("PagerClient");
+                }))
+        .isEqualTo(new Problem(Severity.FAILED, "java.lang.NoClassDefFoundError: PagerClient"));
+  }
+
+  @Test
+  void namesAnExceptionWhoseMessageFails() {
+    var failure =
+        new IOException() {
+          @Override
+          public String getMessage() {
+            throw new NoClassDefFoundError("MessageBundle");
+          }
+        };
+
+    assertThat(
+            findProblem(
+                () -> {
+                  throw failure;
+                }))
+        .isEqualTo(new Problem(Severity.RETRYING, failure.getClass().getName()));
+  }
+
+  @Test
+  void reportsTheFailureOfAThreadThatAPluginHasCreated() throws Exception {
+    Thread thread = settings.callWithPlugins(() -> new Thread("flusher"));
+    ((Thread.UncaughtExceptionHandler) thread.getContextClassLoader())
+        .uncaughtException(thread, new IllegalStateException("closed"));
+
+    assertThat(settings.getThreadProblem())
+        .isEqualTo(new Problem(Severity.FAILED, "its thread 'flusher' has failed: closed"));
+  }
+
+  private Problem findProblem(Callable<Void> work) {
+    Throwable thrown = catchThrowable(() -> settings.callWithPlugins(work));
+    assertThat(thrown instanceof Exception).isTrue();
+    return ConnectorException.toProblem(thrown, Severity.RETRYING);
+  }
+}
