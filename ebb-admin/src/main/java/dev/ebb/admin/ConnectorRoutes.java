@@ -109,9 +109,13 @@ public final class ConnectorRoutes {
    */
   private Response stayAttached(Request request) throws IOException {
     long commandId = decodeBody(request, Codecs.LONG);
-    return request.client().awaitDisconnect(ATTACHMENT_DURATION)
-        ? submitChange(request.pathSuffix(), new ConnectorChange.Release(commandId))
-        : renewLease(request, commandId);
+    if (!request.client().awaitDisconnect(ATTACHMENT_DURATION)) {
+      Response lease = renewLease(request, commandId);
+      if (!request.client().awaitDisconnect(Duration.ZERO)) {
+        return lease;
+      }
+    }
+    return submitChange(request.pathSuffix(), new ConnectorChange.Release(commandId));
   }
 
   private Response releaseConnector(Request request) throws IOException {

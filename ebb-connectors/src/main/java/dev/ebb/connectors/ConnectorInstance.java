@@ -111,7 +111,7 @@ final class ConnectorInstance {
             .map(each -> new Problem(each.severity(), redactor.redactMessage(each.message())))
             .orElse(null);
     if (problem != null && problem.severity() != loggedSeverity) {
-      LOG.warn("Connector '{}': {}", connector.getName(), problem.message());
+      LOG.warn("Connector '{}': {}", connector.getName(), problem.withoutReason().message());
     }
     loggedSeverity = problem == null ? null : problem.severity();
     return new ConnectorReport(

@@ -61,7 +61,7 @@ final class ConnectorSupervisor {
     own.ifPresent(this::startLease);
     return new ConnectorStatus.Lease(
         state.getClusterId(),
-        connector.map(this::describeConnector).orElse(null),
+        connector.map(each -> describeConnector(each, own.isPresent())).orElse(null),
         own.isEmpty(),
         connector.filter(each -> each.state() == Connector.State.PREPARED).isPresent());
   }
@@ -86,13 +86,15 @@ final class ConnectorSupervisor {
     }
   }
 
-  List<ConnectorStatus> listConnectors() {
-    return state.getCatalog().listConnectors().stream().map(this::describeConnector).toList();
+  List<ConnectorStatus> listConnectors(boolean includesReasons) {
+    return state.getCatalog().listConnectors().stream()
+        .map(each -> describeConnector(each, includesReasons))
+        .toList();
   }
 
-  List<String> describeWaits() {
+  List<String> describeWaits(boolean includesReasons) {
     var waits = new ArrayList<String>();
-    for (ConnectorStatus connector : listConnectors()) {
+    for (ConnectorStatus connector : listConnectors(includesReasons)) {
       if (connector.error() != null) {
         waits.add("connector '%s': %s".formatted(connector.name(), connector.error()));
       } else if (connector.state().equals("interrupted")) {
@@ -111,7 +113,8 @@ final class ConnectorSupervisor {
             connector.definition().commandId(), loop.getNanoTime() + LEASE_DURATION.toNanos()));
   }
 
-  private ConnectorStatus describeConnector(Connector connector) {
+  /** The reasons of rejections are users' data. */
+  private ConnectorStatus describeConnector(Connector connector, boolean includesReasons) {
     ConnectorDefinition definition = connector.definition();
     List<ConnectorReport> reports =
         reportsByWorker.values().stream()
@@ -123,7 +126,8 @@ final class ConnectorSupervisor {
         reports.stream()
             .filter(_ -> connector.isRunning())
             .flatMap(report -> Stream.ofNullable(report.problem()))
-            .max(Problem.SEVERITY_ORDER);
+            .max(Problem.SEVERITY_ORDER)
+            .map(each -> includesReasons ? each : each.withoutReason());
     String stateName =
         switch (connector.state()) {
           case PREPARING -> "starting";

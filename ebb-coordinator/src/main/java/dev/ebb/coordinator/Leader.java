@@ -219,7 +219,7 @@ final class Leader implements Sessions.WorkerListener, AutoCloseable {
     waits.addAll(logMaintenance.describeWaits());
     waits.addAll(scaler.describeWaits());
     waits.addAll(migrations.describeWaits());
-    waits.addAll(connectors.describeWaits());
+    waits.addAll(connectors.describeWaits(includesKeys));
     return new StatusBuilder.LeaderView(
         reports,
         sessions::isConnected,
@@ -227,7 +227,7 @@ final class Leader implements Sessions.WorkerListener, AutoCloseable {
         route -> standbys.findReadyStandby(route) != null,
         waits,
         monitor.listLateWindows(),
-        connectors.listConnectors(),
+        connectors.listConnectors(includesKeys),
         monitor.createDiagnosis(includesKeys),
         monitor::isStarting,
         plan);

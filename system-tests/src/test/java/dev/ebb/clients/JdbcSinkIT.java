@@ -2,6 +2,8 @@ package dev.ebb.clients;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.ebb.api.Message;
 import dev.ebb.api.codec.Bytes;
@@ -14,6 +16,12 @@ import dev.ebb.api.sink.TransactionalSink.Position;
 import dev.ebb.benchmarks.cluster.FreePorts;
 import dev.ebb.connectors.jdbc.JdbcSinkFactory;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -25,6 +33,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Calls the JDBC sink as a worker does, against a real server. */
@@ -33,6 +42,11 @@ class JdbcSinkIT {
   private static final String ROWS = "SELECT * FROM \"Truck state\" ORDER BY 1";
   private static PostgreSql database;
 
+  private final List<TransactionalSink> sinks = new ArrayList<>();
+  private final Map<String, String> properties =
+      new HashMap<>(
+          Map.of(
+              "url", database.getUrl(), "user", PostgreSql.USER, "password", PostgreSql.PASSWORD));
   private TransactionalSink sink;
   private SinkWriter writer;
   private long offset;
@@ -61,8 +75,10 @@ class JdbcSinkIT {
   }
 
   @AfterEach
-  void closeWriter() throws IOException {
-    writer.close();
+  void closeSinks() throws IOException {
+    for (TransactionalSink each : sinks) {
+      each.close();
+    }
   }
 
   @Test
@@ -117,7 +133,6 @@ class JdbcSinkIT {
   void convertsNestedValuesAndAppendsToATableWithoutAKey() throws Exception {
     database.executeSql("CREATE TABLE log (tags text[], detail jsonb, day date)");
     String value = "{\"tags\": [\"a\", \"b\"], \"detail\": {\"x\": 1}, \"day\": \"2026-03-31\"}";
-    writer.close();
     writer = createSink("log").openWriter("other");
     writeValues(value, value);
 
@@ -231,6 +246,165 @@ class JdbcSinkIT {
         .hasMessageContaining("no table 'absent'");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          text        | "A-1"                  | A-1
+          text        | "A-1"                  | {"skuCode": "A-1"}
+          text        | "{\\"id\\": 1}"          | {"id": 1}
+          int         | 7                      | {"sku_code": 7}
+          jsonb       | {"id": 1}              | {"id":1}
+          bytea       | "AQID"                 | AQID
+          """)
+  void deletesByAKeyOfOneColumn(String type, String field, String key) throws Exception {
+    openTable("sku_code " + type + " PRIMARY KEY");
+    writeValues("{\"skuCode\": " + field + "}");
+    writeDeletion(key);
+
+    assertThat(database.executeSql("SELECT * FROM other")).isEmpty();
+  }
+
+  @Test
+  void rejectsAKeyWithMoreFieldsThanThePrimaryKey() throws Exception {
+    openTable("sku text PRIMARY KEY, depot int");
+
+    assertThatThrownBy(() -> writeDeletion("{\"sku\": \"A-1\", \"depot\": 1}"))
+        .isInstanceOf(RejectedRecordException.class);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          bytea       | "AQID"                                     | '\\x010203'
+          bytea       | "\\\\x01"                                    | '\\x01'
+          bytea[]     | ["AQ==", null, ""]                         | ARRAY['\\x01', NULL, '']
+          photo       | "AQID"                                     | '\\x010203'
+          scan[]      | [{"note": "AQID", "image": "AQID"}]        | ARRAY[('AQID', '\\x010203')]
+          text        | "10:00Z[UTC]"                              | '10:00Z[UTC]'
+          timestamptz | "2026-03-01T10:00:00+01:00[Europe/Berlin]" | '2026-03-01 09:00Z'
+          timestamptz | "2026-03-01T10:00Z[UTC]"                   | '2026-03-01 10:00Z'
+          """)
+  void storesBytesAndZonedTimesAsEbbWritesThem(String type, String json, String expectedSql)
+      throws Exception {
+    database.executeSql(
+        """
+        DROP DOMAIN IF EXISTS photo CASCADE; DROP TYPE IF EXISTS scan CASCADE;
+        CREATE DOMAIN photo AS bytea; CREATE TYPE scan AS (note text, image photo)
+        """);
+    openTable("content " + type);
+    writeValues("{\"content\": " + json + "}");
+
+    assertThat(database.executeSql("SELECT content FROM other"))
+        .isEqualTo(database.executeSql("SELECT (%s)::%s".formatted(expectedSql, type)));
+  }
+
+  @Test
+  void rejectsBytesThatAreNotBase64() throws Exception {
+    openTable("content bytea");
+
+    assertThatThrownBy(() -> writeValues("{\"content\": \"two words\"}"))
+        .isInstanceOf(RejectedRecordException.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SYSTEM", "DATABASE postgres", "ROLE ebb"})
+  void readsATimeWithoutAnOffsetInTheDatabasesZone(String scope) throws Exception {
+    database.executeSql("ALTER " + scope + " SET timezone = 'Asia/Kathmandu'");
+    try {
+      openTable("time timestamptz");
+      writeValues("{\"time\": \"2026-07-01T12:00:00\"}");
+    } finally {
+      database.executeSql("ALTER " + scope + " RESET timezone");
+    }
+
+    assertThat(database.executeSql("SELECT time AT TIME ZONE 'UTC' FROM other"))
+        .containsExactly("2026-07-01 06:15:00");
+  }
+
+  @Test
+  void commitsDurablyForAUserWithoutPrivilegesWhoseDefaultIsAsynchronous() throws Exception {
+    openTable("id int, mode text DEFAULT current_setting('synchronous_commit')");
+    database.executeSql(
+        """
+        CREATE ROLE clerk LOGIN PASSWORD '%s'; ALTER ROLE clerk SET synchronous_commit = off;
+        GRANT SELECT, INSERT, UPDATE ON other, ebb_sink_offsets TO clerk
+        """
+            .formatted(PostgreSql.PASSWORD));
+    properties.put("user", "clerk");
+    writer = createSink("other").openWriter("clerk");
+    writeValues("{\"id\": 1}");
+
+    assertThat(database.executeSql("SELECT mode FROM other")).containsExactly("on");
+  }
+
+  @Test
+  void acceptsColumnsWithTheNamesAndQuotesOfItsScript() throws Exception {
+    openTable("shape int PRIMARY KEY, fields int, found int, \"it's \\ $$ ?%s\" int");
+    String value = "{\"shape\": 1, \"fields\": 2, \"found\": 3, \"it's \\\\ $$ ?%s\": 4}";
+    writeValues(value, value, "{\"shape\": 2}");
+    writeDeletion("2");
+
+    assertThat(database.executeSql("SELECT * FROM other")).containsExactly("1 2 3 4");
+  }
+
+  @Test
+  void endsItsStatementOnTheServerIfTheTableStaysLocked() throws Exception {
+    properties.put("socketTimeout", "2");
+    openTable("id int");
+    try (Connection locker =
+            DriverManager.getConnection(database.getUrl(), PostgreSql.USER, PostgreSql.PASSWORD);
+        Statement statement = locker.createStatement()) {
+      locker.setAutoCommit(false);
+      statement.execute("LOCK TABLE other");
+
+      assertThatThrownBy(() -> writeValues("{\"id\": 1}")).isInstanceOf(IOException.class);
+      await()
+          .atMost(Program.TIMEOUT)
+          .until(() -> database.executeSql("SELECT pid FROM pg_locks WHERE NOT granted").isEmpty());
+    }
+  }
+
+  /** Two workers' connections share one backend, and repeat their statements in another order. */
+  @Test
+  void leavesNothingInAPooledSession() throws Exception {
+    assumeTrue(Files.isExecutable(PostgreSql.PGBOUNCER));
+    String url = database.startPooler(FreePorts.findRange(1));
+    properties.put("url", url);
+    openTable("id int PRIMARY KEY");
+    List<SinkWriter> writers = List.of(writer, createSink("other").openWriter("second"));
+    for (int id = 0; id < 30; id++) {
+      writer = writers.get(id % 2);
+      writeValues("{\"id\": " + id + "}");
+      if (id % 3 != 0) {
+        writeDeletion(Integer.toString(id));
+      }
+    }
+
+    assertThat(database.executeSql("SELECT count(*), sum(id % 3) FROM other"))
+        .containsExactly("10 0");
+    assertThat(
+            database.executeSql(
+                url,
+                "SELECT count(*), current_setting('enable_seqscan') FROM pg_prepared_statements"))
+        .containsExactly("0 on");
+  }
+
+  private void openTable(String columns) throws Exception {
+    database.executeSql("DROP TABLE IF EXISTS other; CREATE TABLE other (" + columns + ")");
+    writer = createSink("other").openWriter("other");
+  }
+
+  private void writeDeletion(String key) throws Exception {
+    var deletion = new Message(Bytes.encodeUtf8(key), null);
+    writer.writeBatches(List.of(new SinkBatch(0, offset, offset + 1, List.of(deletion))));
+    offset++;
+  }
+
   private void writeValues(String... values) throws Exception {
     List<Message> messages =
         Stream.of(values).map(value -> new Message(null, Bytes.encodeUtf8(value))).toList();
@@ -238,19 +412,10 @@ class JdbcSinkIT {
     offset += values.length;
   }
 
-  private static TransactionalSink createSink(String table) {
-    Map<String, String> properties =
-        Map.of(
-            "url",
-            database.getUrl(),
-            "table",
-            table,
-            "user",
-            PostgreSql.USER,
-            "password",
-            PostgreSql.PASSWORD);
-    return (TransactionalSink)
-        new JdbcSinkFactory()
-            .createSink(new SinkContext("cluster", "out", "jdbc:" + table, properties));
+  private TransactionalSink createSink(String table) {
+    properties.put("table", table);
+    var context = new SinkContext("cluster", "out", "jdbc:" + table, Map.copyOf(properties));
+    sinks.add((TransactionalSink) new JdbcSinkFactory().createSink(context));
+    return sinks.getLast();
   }
 }

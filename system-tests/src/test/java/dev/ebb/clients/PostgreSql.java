@@ -1,6 +1,7 @@
 package dev.ebb.clients;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -24,9 +25,11 @@ import java.util.stream.Stream;
 final class PostgreSql implements AutoCloseable {
   static final String USER = "ebb";
   static final String PASSWORD = "staple-orange-window";
+  static final Path PGBOUNCER = Path.of("/usr/sbin/pgbouncer");
 
   private final Path directory;
   private final int port;
+  private Process pooler;
 
   PostgreSql(int port) throws IOException, InterruptedException {
     this.port = port;
@@ -55,9 +58,47 @@ final class PostgreSql implements AutoCloseable {
     return "jdbc:postgresql://127.0.0.1:" + port + "/postgres";
   }
 
-  /** Returns each row as its values, separated by spaces. */
+  /** Starts PgBouncer, which lends one backend to each transaction in turn, and returns its URL. */
+  String startPooler(int poolerPort) throws IOException {
+    Files.writeString(directory.resolve("users"), "\"%s\" \"%s\"".formatted(USER, PASSWORD));
+    Files.writeString(
+        directory.resolve("pooler.ini"),
+        """
+        [databases]
+        postgres = host=127.0.0.1 port=%d
+        [pgbouncer]
+        listen_addr = 127.0.0.1
+        listen_port = %d
+        unix_socket_dir =
+        auth_type = scram-sha-256
+        auth_file = users
+        pool_mode = transaction
+        default_pool_size = 1
+        ignore_startup_parameters = extra_float_digits
+        %s
+        """
+            .formatted(port, poolerPort, isRoot() ? "user = nobody" : ""));
+    pooler =
+        new ProcessBuilder(PGBOUNCER.toString(), "pooler.ini")
+            .directory(directory.toFile())
+            .redirectErrorStream(true)
+            .redirectOutput(directory.resolve("pooler.log").toFile())
+            .start();
+    String url = "jdbc:postgresql://127.0.0.1:" + poolerPort + "/postgres";
+    await()
+        .atMost(Program.TIMEOUT)
+        .ignoreExceptions()
+        .until(() -> executeSql(url, "SELECT 1").size() == 1);
+    return url;
+  }
+
   List<String> executeSql(String sql) throws SQLException {
-    try (Connection connection = DriverManager.getConnection(getUrl(), USER, PASSWORD);
+    return executeSql(getUrl(), sql);
+  }
+
+  /** Returns each row as its values, separated by spaces. */
+  List<String> executeSql(String url, String sql) throws SQLException {
+    try (Connection connection = DriverManager.getConnection(url, USER, PASSWORD);
         Statement statement = connection.createStatement()) {
       var lines = new ArrayList<String>();
       if (statement.execute(sql)) {
@@ -82,6 +123,9 @@ final class PostgreSql implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
+    if (pooler != null) {
+      pooler.destroyForcibly();
+    }
     try {
       runProgram("pg_ctl", "stop", "--mode=immediate");
     } catch (InterruptedException e) {

@@ -1,6 +1,7 @@
 package dev.ebb.cluster.control;
 
 import java.util.Comparator;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +19,25 @@ public record ConnectorReport(
   public record Problem(Severity severity, String message) {
     public static final Comparator<Problem> SEVERITY_ORDER =
         Comparator.comparing(Problem::severity);
+
+    private static final Pattern REJECTION_REASON =
+        Pattern.compile("(, or skip it with --skip \\d+:\\d+): .*", Pattern.DOTALL);
+
+    /** Returns the problem of a sink whose {@code target} rejects a record of {@code topic}. */
+    public static Problem createRejection(
+        String target, String topic, String recordId, String reason) {
+      return new Problem(
+          Severity.FAILED,
+          "'%s' rejects record %s of '%s'; make it accept the record, or skip it with --skip %s: %s"
+              .formatted(target, recordId, topic, recordId, reason));
+    }
+
+    /**
+     * Returns the form for those who may not read records, which a rejection's reason can quote.
+     */
+    public Problem withoutReason() {
+      return new Problem(severity, REJECTION_REASON.matcher(message).replaceFirst("$1"));
+    }
   }
 
   /** In ascending order. */

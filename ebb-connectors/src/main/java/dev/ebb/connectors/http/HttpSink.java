@@ -113,6 +113,11 @@ final class HttpSink implements Sink {
     }
     for (var property : context.properties().entrySet()) {
       if (property.getKey().startsWith(HttpSinkFactory.HEADER_PREFIX)) {
+        // The JDK accepts Latin-1, and sends a question mark for it.
+        if (!StandardCharsets.US_ASCII.newEncoder().canEncode(property.getValue())) {
+          throw new IllegalArgumentException(
+              "the value of the property '" + property.getKey() + "' must be ASCII");
+        }
         try {
           request.setHeader(
               property.getKey().substring(HttpSinkFactory.HEADER_PREFIX.length()),

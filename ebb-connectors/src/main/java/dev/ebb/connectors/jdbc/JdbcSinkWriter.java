@@ -4,18 +4,13 @@ import dev.ebb.api.Message;
 import dev.ebb.api.sink.RejectedRecordException;
 import dev.ebb.api.sink.SinkBatch;
 import dev.ebb.api.sink.SinkWriter;
-import dev.ebb.connectors.jdbc.TargetTable.Change;
 import java.io.IOException;
 import java.sql.Connection;
-import java.sql.PreparedStatement;
 import java.sql.SQLException;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 
-/** Writes rows and their offsets in one transaction, over one connection. */
+/** Writes rows and their offsets in one transaction. */
 final class JdbcSinkWriter implements SinkWriter {
   /**
    * Data exceptions, violated constraints and check options, exceeded limits, a value for a
@@ -23,85 +18,57 @@ final class JdbcSinkWriter implements SinkWriter {
    */
   private static final Pattern REJECTION_STATE = Pattern.compile("(22|23|44|54)...|428C9|P0001");
 
-  private final Connection connection;
-  private final String tableName;
+  private interface Step {
+    void run() throws SQLException;
+  }
+
+  private final Database database;
+  private final TargetTable table;
   private final OffsetTable offsets;
 
-  /** As of the latest write, or null before the first. */
-  private @Nullable TargetTable table;
-
-  JdbcSinkWriter(Connection connection, String tableName, OffsetTable offsets) {
-    this.connection = connection;
-    this.tableName = tableName;
+  JdbcSinkWriter(Database database, TargetTable table, OffsetTable offsets) {
+    this.database = database;
+    this.table = table;
     this.offsets = offsets;
   }
 
   @Override
   public void writeBatches(List<SinkBatch> batches) throws RejectedRecordException, IOException {
     try {
-      try {
-        commitBatches(batches);
-      } catch (RejectedRecordException rejection) {
-
-        connection.rollback();
-        throw rejection;
-      }
+      database.runTransaction(connection -> commitBatches(connection, batches));
     } catch (SQLException e) {
-      throw new IOException("cannot write to '" + tableName + "'", findServerError(e));
+      throw new IOException("cannot write to " + table.sqlName(), e);
     }
   }
 
-  @Override
-  public void close() throws IOException {
-    try {
-      connection.close();
-    } catch (SQLException e) {
-      throw new IOException(e);
-    }
-  }
-
-  private void commitBatches(List<SinkBatch> batches)
+  /** The records come before any row's lock, which a worker that stalls amid them would keep. */
+  private ChangeScript commitBatches(Connection connection, List<SinkBatch> batches)
       throws RejectedRecordException, SQLException, IOException {
-    TargetTable current =
-        (table != null ? table : TargetTable.describeTable(connection, tableName))
-            .lockTable(connection);
-    table = current;
-    var changes = new ArrayList<Change>();
+    TargetTable current = table.lockTable(connection);
+    var script = new ChangeScript(current);
     for (SinkBatch batch : batches) {
       for (Message message : batch.messages()) {
-        changes.add(current.createChange(message));
+        script.addChange(current.createChange(message));
       }
     }
+    runRejectable(() -> script.sendRecords(connection));
     offsets.advanceOffsets(connection, batches);
+    runRejectable(
+        () -> {
+          script.executeChanges(connection);
+          connection.commit(); // It checks the deferred constraints.
+        });
+    return script;
+  }
+
+  private static void runRejectable(Step step) throws RejectedRecordException, SQLException {
     try {
-      executeChanges(current, changes);
-      connection.commit();
+      step.run();
     } catch (SQLException e) {
-      SQLException cause = findServerError(e);
-      if (REJECTION_STATE.matcher(String.valueOf(cause.getSQLState())).matches()) {
-        throw new RejectedRecordException(String.valueOf(cause.getMessage()), cause);
+      if (REJECTION_STATE.matcher(String.valueOf(e.getSQLState())).matches()) {
+        throw new RejectedRecordException(String.valueOf(e.getMessage()), e);
       }
       throw e;
     }
-  }
-
-  /** Only consecutive changes share a statement, so that they keep their order. */
-  private void executeChanges(TargetTable current, List<Change> changes) throws SQLException {
-    int index = 0;
-    while (index < changes.size()) {
-      TargetTable.Shape shape = changes.get(index).shape();
-      try (PreparedStatement statement =
-          connection.prepareStatement(current.formatStatement(shape))) {
-        for (; index < changes.size() && changes.get(index).shape().equals(shape); index++) {
-          statement.setString(1, changes.get(index).json());
-          statement.addBatch();
-        }
-        statement.executeBatch();
-      }
-    }
-  }
-
-  private static SQLException findServerError(SQLException failure) {
-    return Objects.requireNonNullElse(failure.getNextException(), failure);
   }
 }

@@ -9,8 +9,6 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.util.Arrays;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -45,13 +43,15 @@ record OffsetTable(SinkContext context) {
   private static final String INSERT =
       """
       INSERT INTO ebb_sink_offsets (topic, target, cluster_id, partition, next_offset)
-      VALUES (?, ?, ?, ?, ?) ON CONFLICT DO NOTHING
+      SELECT ?, ?, ?, * FROM unnest(?::integer[], ?::bigint[]) ON CONFLICT DO NOTHING
       """;
 
   private static final String UPDATE =
       """
-      UPDATE ebb_sink_offsets SET next_offset = ?, has_advanced = true, update_time = now()
-      WHERE topic = ? AND target = ? AND cluster_id = ? AND partition = ? AND next_offset = ?
+      UPDATE ebb_sink_offsets SET next_offset = end_offset, has_advanced = true, update_time = now()
+      FROM unnest(?::integer[], ?::bigint[], ?::bigint[]) AS batch (index, stored_offset, end_offset)
+      WHERE topic = ? AND target = ? AND cluster_id = ?
+        AND partition = batch.index AND next_offset = stored_offset
       """;
 
   /** A user without the right to create tables can use one that exists. */
@@ -108,38 +108,35 @@ record OffsetTable(SinkContext context) {
             .filter(batch -> batch.storedOffset() == 0)
             .collect(Collectors.toMap(SinkBatch::partition, SinkBatch::storedOffset)));
     try (PreparedStatement update = connection.prepareStatement(UPDATE)) {
-      for (SinkBatch batch :
-          batches.stream().sorted(Comparator.comparingInt(SinkBatch::partition)).toList()) {
-        bindParameters(
-            update,
-            batch.endOffset(),
-            context.topic(),
-            context.target(),
-            context.clusterId(),
-            batch.partition(),
-            batch.storedOffset());
-        update.addBatch();
-      }
-      if (Arrays.stream(update.executeBatch()).anyMatch(rowCount -> rowCount != 1)) {
-        throw new IOException("another writer has changed the sink's offsets in the database");
+      bindParameters(
+          update,
+          batches.stream().mapToInt(SinkBatch::partition).toArray(),
+          batches.stream().mapToLong(SinkBatch::storedOffset).toArray(),
+          batches.stream().mapToLong(SinkBatch::endOffset).toArray(),
+          context.topic(),
+          context.target(),
+          context.clusterId());
+      if (update.executeUpdate() != batches.size()) {
+        throw new IOException("the sink's offsets in the database have changed");
       }
     }
   }
 
   private void insertOffsets(Connection connection, Map<Integer, Long> offsets)
       throws SQLException {
+    if (offsets.isEmpty()) {
+      return;
+    }
+    var sorted = new TreeMap<>(offsets);
     try (PreparedStatement insert = connection.prepareStatement(INSERT)) {
-      for (var offset : new TreeMap<>(offsets).entrySet()) {
-        bindParameters(
-            insert,
-            context.topic(),
-            context.target(),
-            context.clusterId(),
-            offset.getKey(),
-            offset.getValue());
-        insert.addBatch();
-      }
-      insert.executeBatch();
+      bindParameters(
+          insert,
+          context.topic(),
+          context.target(),
+          context.clusterId(),
+          sorted.keySet().stream().mapToInt(Integer::intValue).toArray(),
+          sorted.values().stream().mapToLong(Long::longValue).toArray());
+      insert.execute();
     }
   }
 

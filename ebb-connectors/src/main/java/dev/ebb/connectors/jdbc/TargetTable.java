@@ -13,6 +13,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,24 +28,37 @@ import tools.jackson.databind.util.RawValue;
 
 /**
  * Turns records into statements. Their SQL has only names and types from the database's catalog. A
- * record is their one parameter, as JSON, which the server converts to the columns' types.
+ * record is their one argument, as JSON, which the server converts to the columns' types.
  *
  * @param sqlName qualified and quoted as SQL needs it
  */
 record TargetTable(String sqlName, List<Column> columns) {
   private static final JsonMapper MAPPER = JsonMapper.shared();
 
+  /** A converted part is a type and its path, through arrays, domains and composite types. */
   private static final String DESCRIBE =
       """
       SELECT attrelid::regclass::text AS sql_table, attname, quote_ident(attname) AS sql_name,
         format_type(atttypid, atttypmod) AS sql_type,
         EXISTS (SELECT FROM pg_constraint
-          WHERE conrelid = attrelid AND contype = 'p' AND attnum = ANY (conkey)) AS is_key
+          WHERE conrelid = attrelid AND contype = 'p' AND attnum = ANY (conkey)) AS is_key,
+        (WITH RECURSIVE part (path, type) AS (
+            SELECT '{}'::name[], atttypid
+            UNION ALL
+            SELECT path || inner_part.name, inner_part.type
+            FROM part JOIN pg_type AS t ON t.oid = part.type, LATERAL (
+              SELECT '{}'::name[], unnest(array_remove(ARRAY[t.typbasetype, t.typelem], 0))
+              UNION ALL
+              SELECT ARRAY[a.attname], a.atttypid FROM pg_attribute AS a
+              WHERE a.attrelid = t.typrelid AND a.attnum > 0) AS inner_part (name, type))
+          SELECT coalesce(json_agg(type::regtype::name || path), '[]') FROM part
+          WHERE type = ANY ('{bytea,date,timestamp,timestamptz}'::regtype[])) AS converted_parts
       FROM pg_attribute WHERE attrelid = to_regclass(?) AND attnum > 0 AND NOT attisdropped
       ORDER BY attnum
       """;
 
-  record Column(String name, String sqlName, String sqlType, boolean isKey) {}
+  record Column(
+      String name, String sqlName, String sqlType, boolean isKey, TextConversions conversions) {}
 
   /** What a statement does. Records of the same shape share one. */
   record Shape(boolean isDeletion, List<Column> columns) {}
@@ -60,12 +74,18 @@ record TargetTable(String sqlName, List<Column> columns) {
       String sqlName = null;
       while (rows.next()) {
         sqlName = rows.getString("sql_table");
+        var typesByPath = new HashMap<List<String>, String>();
+        for (String[] part :
+            MAPPER.readValue(rows.getString("converted_parts"), String[][].class)) {
+          typesByPath.put(List.of(part).subList(1, part.length), part[0]);
+        }
         columns.add(
             new Column(
                 rows.getString("attname"),
                 rows.getString("sql_name"),
                 rows.getString("sql_type"),
-                rows.getBoolean("is_key")));
+                rows.getBoolean("is_key"),
+                new TextConversions(typesByPath)));
       }
       if (sqlName == null) {
         throw new IOException("the database has no table '" + name + "'");
@@ -97,8 +117,7 @@ record TargetTable(String sqlName, List<Column> columns) {
         createChange(
             /* isDeletion= */ true,
             keyColumns.size() == 1
-                ? Map.of(
-                    keyColumns.getFirst().name, MAPPER.writeValueAsString(decodeText(key, "key")))
+                ? parseKey(key, keyColumns.getFirst())
                 : parseObject(key, "key"));
     if (!Set.copyOf(deletion.shape.columns).equals(Set.copyOf(keyColumns))) {
       throw new RejectedRecordException(
@@ -107,10 +126,11 @@ record TargetTable(String sqlName, List<Column> columns) {
     return deletion;
   }
 
-  String formatStatement(Shape shape) {
+  /** {@code argument} is the SQL for the record's JSON. */
+  String formatStatement(Shape shape, String argument) {
     String record =
-        "json_to_record(?::json) AS r (%s)"
-            .formatted(joinColumns(shape.columns, "%1$s %2$s", ", "));
+        "json_to_record(%s) AS r (%s)"
+            .formatted(argument, joinColumns(shape.columns, "%1$s %2$s", ", "));
     if (shape.isDeletion) {
       return "DELETE FROM %s AS t USING %s WHERE %s"
           .formatted(sqlName, record, joinColumns(shape.columns, "t.%1$s = r.%1$s", " AND "));
@@ -160,7 +180,9 @@ record TargetTable(String sqlName, List<Column> columns) {
       if (row.has(column.name)) {
         throw new RejectedRecordException("two fields match the column '" + column.name + "'");
       }
-      row.putRawValue(column.name, new RawValue(field.getValue()));
+      row.putRawValue(
+          column.name,
+          new RawValue(column.conversions.convertValue(field.getValue(), column.name)));
       named.add(column);
     }
     return new Change(new Shape(isDeletion, named), MAPPER.writeValueAsString(row));
@@ -173,17 +195,29 @@ record TargetTable(String sqlName, List<Column> columns) {
         return column;
       }
     }
-    String letters = fieldName.replace("_", "");
-    List<Column> similar =
-        columns.stream()
-            .filter(column -> column.name.replace("_", "").equalsIgnoreCase(letters))
-            .toList();
+    List<Column> similar = columns.stream().filter(column -> isSimilar(column, fieldName)).toList();
     if (similar.size() != 1) {
       throw new RejectedRecordException(
           "%s has %s for the field '%s'"
               .formatted(sqlName, similar.isEmpty() ? "no column" : "several columns", fieldName));
     }
     return similar.getFirst();
+  }
+
+  private static boolean isSimilar(Column column, String fieldName) {
+    return column.name.replace("_", "").equalsIgnoreCase(fieldName.replace("_", ""));
+  }
+
+  /** A JSON object that names {@code column} has its value, and any other key is that value. */
+  private static Map<String, String> parseKey(Bytes key, Column column)
+      throws RejectedRecordException {
+    String text = decodeText(key, "key");
+    Map<String, String> fields = parseFields(text);
+    if (fields.keySet().stream().anyMatch(name -> isSimilar(column, name))) {
+      return fields;
+    }
+    boolean isJson = !fields.isEmpty() && column.sqlType.equals("jsonb");
+    return Map.of(column.name, isJson ? text : MAPPER.writeValueAsString(text));
   }
 
   private List<Column> listKeyColumns() {
@@ -201,10 +235,17 @@ record TargetTable(String sqlName, List<Column> columns) {
     }
   }
 
-  /** Returns each field's JSON as it was written, so that only the server converts it. */
   private static Map<String, String> parseObject(Bytes json, String partName)
       throws RejectedRecordException {
-    String text = decodeText(json, partName);
+    Map<String, String> fields = parseFields(decodeText(json, partName));
+    if (fields.isEmpty()) {
+      throw new RejectedRecordException("the " + partName + " is no JSON object with fields");
+    }
+    return fields;
+  }
+
+  /** Returns each field's JSON as it was written, or none unless {@code text} is a JSON object. */
+  private static Map<String, String> parseFields(String text) {
     var fields = new LinkedHashMap<String, String>();
     try (JsonParser parser = MAPPER.createParser(text)) {
       if (parser.nextToken() == JsonToken.START_OBJECT) {
@@ -221,7 +262,7 @@ record TargetTable(String sqlName, List<Column> columns) {
     } catch (JacksonException _) {
       // Its message quotes the record, which those who read the status may not be allowed to see.
     }
-    throw new RejectedRecordException("the " + partName + " is no JSON object with fields");
+    return Map.of();
   }
 
   /** {@code template} gets each column's name and type. */

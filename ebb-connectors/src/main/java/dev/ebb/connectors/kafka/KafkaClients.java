@@ -9,6 +9,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 
 /** What the source and the sink do alike with Kafka's clients. */
@@ -17,12 +18,25 @@ public final class KafkaClients {
   private static final Map<String, Object> DEFAULTS =
       Map.of("client.id", "ebb", "metric.reporters", "", "enable.metrics.push", false);
 
+  /** A producer allocates these on the worker's heap, and a sink's transactions need no more. */
+  private static final Map<String, Long> MAX_SIZES =
+      Map.of("buffer.memory", 32L << 20, "batch.size", 1L << 20);
+
   private KafkaClients() {}
 
   /** Returns a mutable configuration with the user's {@code properties}. */
   public static Map<String, Object> createConfig(Map<String, String> properties) {
     var config = new HashMap<>(DEFAULTS);
     config.putAll(properties);
+    MAX_SIZES.forEach(
+        (name, maxBytes) ->
+            config.computeIfPresent(
+                name,
+                (_, value) ->
+                    Long.toString(
+                        Math.min(
+                            maxBytes,
+                            (Long) ConfigDef.parseType(name, value, ConfigDef.Type.LONG)))));
     return config;
   }
 

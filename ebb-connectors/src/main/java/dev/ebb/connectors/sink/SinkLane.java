@@ -237,7 +237,7 @@ final class SinkLane {
         .claims
         .getPartitions()
         .forEach(each -> expectedOffsets.put(each.getIndex(), each.toCursor(null).offset()));
-    // No release may store an offset that proves wrong.
+    // The next owner of a released partition would advance it meanwhile.
     writtenPartitions = Set.copyOf(current.claims.getPartitions());
     startCall(
         () -> {

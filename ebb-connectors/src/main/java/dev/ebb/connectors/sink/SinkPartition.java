@@ -169,11 +169,7 @@ final class SinkPartition {
       return;
     }
     isRejected = true;
-    problem =
-        new Problem(
-            Severity.FAILED,
-            "'%s' rejects record %s of '%s'; make it accept the record, or skip it with --skip %s: %s"
-                .formatted(definition.target(), recordId, topic.name(), recordId, reason));
+    problem = Problem.createRejection(definition.target(), topic.name(), recordId, reason);
     waitFor(REJECTION_RETRY_DELAY);
   }
 

@@ -151,6 +151,7 @@ class HttpSinkTest {
     "url, http://user:secret@127.0.0.1",
     "url, http://127.0.0.1/a secret",
     "header.Host, secret",
+    "header.X-Site, Zürich secret",
     "secret, x",
     "timeout.ms, 0"
   })

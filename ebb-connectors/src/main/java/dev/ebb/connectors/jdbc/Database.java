@@ -1,0 +1,161 @@
+package dev.ebb.connectors.jdbc;
+
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.Driver;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.Properties;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs a sink's transactions over one connection, and over another only while two overlap. None
+ * leaves anything in its session, which a pooler may give to another client next.
+ */
+final class Database implements AutoCloseable {
+  /**
+   * The settings of each transaction:
+   *
+   * <ul>
+   *   <li>A paused worker must not keep its partitions' offsets locked.
+   *   <li>A statement must end before the driver's timeout, which leaves the backend running.
+   *   <li>A plan that was made while the table was small would scan it for each record.
+   *   <li>That setting gives a trigger's unavoidable scan a cost at which it would be compiled.
+   *   <li>Retention deletes the records of a commit, so it must be durable.
+   * </ul>
+   */
+  private static final String CONFIGURE =
+      """
+      SELECT set_config('idle_in_transaction_session_timeout', '10s', true),
+        set_config('statement_timeout', ?, true),
+        set_config('enable_seqscan', 'off', true),
+        set_config('jit', 'off', true),
+        set_config('synchronous_commit',
+          replace(current_setting('synchronous_commit'), 'off', 'on'), true),
+        set_config('TimeZone', ?, true)
+      """;
+
+  private static final String SELECT_SERVER_ZONE =
+      """
+      SELECT setting FROM pg_show_all_file_settings()
+      WHERE lower(name) = 'timezone' AND applied ORDER BY seqno DESC LIMIT 1
+      """;
+
+  private static final String MAY_READ_FILE_SETTINGS =
+      "SELECT has_function_privilege('pg_show_all_file_settings()', 'EXECUTE')";
+
+  private static final double STATEMENT_SHARE_OF_TIMEOUT = 0.8;
+
+  interface Transaction<T, E extends Exception> {
+    T execute(Connection connection) throws SQLException, IOException, E;
+  }
+
+  private record Session(Connection connection, String timeZone) {}
+
+  private final Driver driver;
+  private final String url;
+  private final Properties properties;
+  private final AtomicReference<@Nullable Session> idleSession = new AtomicReference<>();
+  private volatile boolean isClosed;
+
+  Database(Driver driver, String url, Properties properties) {
+    this.driver = driver;
+    this.url = url;
+    this.properties = properties;
+  }
+
+  /** Commits {@code transaction} unless it throws. */
+  <T, E extends Exception> T runTransaction(Transaction<T, E> transaction)
+      throws SQLException, IOException, E {
+    Session idle = idleSession.getAndSet(null);
+    Session session = idle != null ? idle : openSession();
+    try {
+      configureTransaction(session);
+      T result = transaction.execute(session.connection);
+      session.connection.commit();
+      return result;
+    } catch (SQLException e) {
+      // After a failover, a new connection may reach another server.
+      session.connection.close();
+      throw e;
+    } finally {
+      releaseSession(session);
+    }
+  }
+
+  @Override
+  public void close() throws SQLException {
+    isClosed = true;
+    Session idle = idleSession.getAndSet(null);
+    if (idle != null) {
+      idle.connection.close();
+    }
+  }
+
+  private Session openSession() throws SQLException {
+    Connection connection = driver.connect(url, properties);
+    try {
+      String timeZone = readTimeZone(connection);
+      connection.setAutoCommit(false);
+      return new Session(connection, timeZone);
+    } catch (SQLException e) {
+      connection.close();
+      throw e;
+    }
+  }
+
+  /**
+   * The driver replaces the session's zone with the JVM's, and so hides the configured one. Only a
+   * privileged user can read the server's, which initdb also sets as that of the log.
+   */
+  private static String readTimeZone(Connection connection) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      ResultSet privilege = statement.executeQuery(MAY_READ_FILE_SETTINGS);
+      privilege.next();
+      String query =
+          """
+          SELECT coalesce(
+            (SELECT split_part(setting, '=', 2) FROM pg_db_role_setting, unnest(setconfig) AS setting
+              WHERE lower(split_part(setting, '=', 1)) = 'timezone'
+                AND setrole IN (0, (SELECT oid FROM pg_roles WHERE rolname = session_user))
+                AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
+              ORDER BY setrole DESC, setdatabase DESC LIMIT 1),
+            (%s), current_setting('log_timezone'))
+          """
+              .formatted(privilege.getBoolean(1) ? SELECT_SERVER_ZONE : "NULL");
+      ResultSet zone = statement.executeQuery(query);
+      zone.next();
+      return zone.getString(1);
+    }
+  }
+
+  private static void configureTransaction(Session session) throws SQLException {
+    long timeoutMs = (long) (STATEMENT_SHARE_OF_TIMEOUT * session.connection.getNetworkTimeout());
+    try (PreparedStatement configure = session.connection.prepareStatement(CONFIGURE)) {
+      configure.setString(1, Long.toString(timeoutMs));
+      configure.setString(2, session.timeZone);
+      configure.execute();
+    }
+  }
+
+  private void releaseSession(Session session) throws SQLException {
+    if (!tryRollBack(session.connection) || !idleSession.compareAndSet(null, session)) {
+      session.connection.close();
+    } else if (isClosed) {
+      close();
+    }
+  }
+
+  /** Returns whether {@code connection} can run another transaction. */
+  private static boolean tryRollBack(Connection connection) {
+    try {
+      connection.rollback();
+      return true;
+    } catch (SQLException _) {
+      return false;
+    }
+  }
+}

@@ -1,0 +1,75 @@
+package dev.ebb.connectors.jdbc;
+
+import dev.ebb.api.sink.RejectedRecordException;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.TokenStreamContext;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * Rewrites the strings of one column's JSON that Ebb's formats write in another form than
+ * PostgreSQL reads: bytes as Base64, and a time with its zone's name.
+ *
+ * @param typesByPath bytea or a type of time, by the attributes of composite types that lead to it
+ */
+record TextConversions(Map<List<String>, String> typesByPath) {
+  private static final JsonMapper MAPPER = JsonMapper.shared();
+  private static final String HEX_PREFIX = "\\x";
+  private static final Pattern ZONE_NAME = Pattern.compile("(Z|[+-][\\d:]+)\\[[^\\[\\]]+]$");
+
+  /** Leaves all else in {@code json} as it was written. */
+  String convertValue(String json, String columnName) throws RejectedRecordException {
+    if (typesByPath.isEmpty()) {
+      return json;
+    }
+    var converted = new StringBuilder();
+    int copiedLength = 0;
+    try (JsonParser parser = MAPPER.createParser(json)) {
+      for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
+        String type = token == JsonToken.VALUE_STRING ? typesByPath.get(getPath(parser)) : null;
+        if (type != null) {
+          converted.append(json, copiedLength, (int) parser.currentTokenLocation().getCharOffset());
+          String text = parser.getString();
+          converted.append(
+              MAPPER.writeValueAsString(
+                  type.equals("bytea")
+                      ? convertBytes(text, columnName)
+                      : ZONE_NAME.matcher(text).replaceFirst("$1")));
+          copiedLength = (int) parser.currentLocation().getCharOffset();
+        }
+      }
+    }
+    return converted.append(json, copiedLength, json.length()).toString();
+  }
+
+  private static List<String> getPath(JsonParser parser) {
+    var path = new ArrayList<String>();
+    for (TokenStreamContext context = parser.streamReadContext();
+        context != null;
+        context = context.getParent()) {
+      if (context.inObject()) {
+        path.addFirst(context.currentName());
+      }
+    }
+    return path;
+  }
+
+  private static String convertBytes(String text, String columnName)
+      throws RejectedRecordException {
+    try {
+      return text.startsWith(HEX_PREFIX)
+          ? text
+          : HEX_PREFIX + HexFormat.of().formatHex(Base64.getDecoder().decode(text));
+    } catch (IllegalArgumentException _) {
+      throw new RejectedRecordException(
+          "the bytes for the column '%s' are neither Base64 nor hexadecimal after %s"
+              .formatted(columnName, HEX_PREFIX));
+    }
+  }
+}

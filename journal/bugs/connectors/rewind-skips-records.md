@@ -1,0 +1,9 @@
+# A rewind made a source skip records
+
+**Found by** an independent test of the connectors. After a rewind, an added partition lost its 50 backfilled records. In an independent trial of production use, a rewind to a future time skipped all new ones.
+
+**Cause.** The rewind's time became the assignment's start time, by which partitions filter their first records. Nothing kept a rewind from moving forward.
+
+**Fix.** A rewind sets only offsets, and ends the filter, also in stored assignments. It moves no partition forward without `--allow-loss`, and the command refuses a future time. A refusal in the preparation would have left the source failed, for one lagging partition.
+
+**Test.** `StartPlannerTest`, `KafkaSourceTest.filtersNoRecordByTheTimeOfARewind`, `MainTest`.
