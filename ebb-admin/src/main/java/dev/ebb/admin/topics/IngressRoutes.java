@@ -73,7 +73,15 @@ public final class IngressRoutes {
     ProducerToken producer = identifyProducer(query, topic.settings());
     boolean isAnonymous = producer.id() == ProducerBatch.NO_PRODUCER_ID;
     int sequence = isAnonymous ? 0 : (int) query.getNumber("sequence", Integer.MAX_VALUE);
-    var writer = new TopicWriter(client, topic, new TopicWriter.RequestId(producer.id(), sequence));
+    var writer =
+        new TopicWriter(
+            client,
+            topic,
+            new TopicWriter.RequestId(
+                producer.id(),
+                sequence,
+                Objects.hash(
+                    request.localAddress().toString(), request.remoteAddress().toString())));
     var parser = new JsonLines(query.find("key"), client.getWallTimeMs());
     int recordCount =
         isSingleValue(request)

@@ -6,7 +6,9 @@ import dev.ebb.worker.topic.ProducerBatch;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -14,12 +16,14 @@ import java.util.function.LongSupplier;
 /**
  * Delivers batches to one partition in order, wherever it is, and retries in place of their
  * clients. It numbers the batches that have no producer id, so that its own retries are idempotent.
+ * Each connection gets an id of its own, since the watermark follows each producer's event times.
  */
 final class ForwardingQueue {
   /** Longer than a failover, and shorter than the clients' default request timeout. */
   private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(20);
 
   private static final Duration RETRY_DELAY = Duration.ofMillis(20);
+  private static final int MAX_SESSION_COUNT = 512;
 
   /** Makes one attempt at the partition's present leader. */
   @FunctionalInterface
@@ -33,11 +37,22 @@ final class ForwardingQueue {
       BooleanSupplier mayTimeOut,
       Consumer<ProduceResult> callback) {}
 
+  private static final class Numbering {
+    final long producerId;
+    int nextSequence;
+
+    Numbering(long producerId) {
+      this.producerId = producerId;
+    }
+  }
+
   private final EventLoop loop;
   private final LongSupplier producerIds;
   private final Deque<Entry> entries = new ArrayDeque<>();
-  private long producerId;
-  private int nextSequence;
+
+  /** The least recently used comes first. */
+  private final SequencedMap<Long, Numbering> numberingsBySession = new LinkedHashMap<>();
+
   private int inFlightCount;
   private boolean isRetryPending;
   private long progressNanos;
@@ -45,7 +60,6 @@ final class ForwardingQueue {
   ForwardingQueue(EventLoop loop, LongSupplier producerIds) {
     this.loop = loop;
     this.producerIds = producerIds;
-    producerId = producerIds.getAsLong();
   }
 
   /**
@@ -71,9 +85,22 @@ final class ForwardingQueue {
     if (batch.producerId() != ProducerBatch.NO_PRODUCER_ID) {
       return batch;
     }
-    ProducerBatch numbered = batch.withProducer(producerId, nextSequence);
-    nextSequence = numbered.getEndSequence();
+    Numbering numbering =
+        numberingsBySession.computeIfAbsent(
+            batch.sessionId(), _ -> new Numbering(producerIds.getAsLong()));
+    numberingsBySession.putLast(batch.sessionId(), numbering);
+    // A queued batch keeps its numbering, since a later one with a new id could overtake it.
+    while (numberingsBySession.size() > MAX_SESSION_COUNT
+        && !hasBatchOf(numberingsBySession.firstEntry().getValue())) {
+      numberingsBySession.pollFirstEntry();
+    }
+    ProducerBatch numbered = batch.withProducer(numbering.producerId, numbering.nextSequence);
+    numbering.nextSequence = numbered.getEndSequence();
     return numbered;
+  }
+
+  private boolean hasBatchOf(Numbering numbering) {
+    return entries.stream().anyMatch(entry -> entry.batch.producerId() == numbering.producerId);
   }
 
   private void sendEntry(Entry entry) {
@@ -115,10 +142,9 @@ final class ForwardingQueue {
 
   private void completeEntry(Entry entry, ProduceResult result) {
     entries.remove(entry);
-    if (entry.batch.producerId() == producerId && !(result instanceof ProduceResult.Acknowledged)) {
+    if (!(result instanceof ProduceResult.Acknowledged)) {
       // The partition may wait for this batch's sequence numbers, which will never arrive.
-      producerId = producerIds.getAsLong();
-      nextSequence = 0;
+      numberingsBySession.values().removeIf(each -> each.producerId == entry.batch.producerId());
     }
     entry.callback.accept(result);
   }

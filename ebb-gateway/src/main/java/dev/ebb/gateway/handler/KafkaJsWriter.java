@@ -197,7 +197,7 @@ final class KafkaJsWriter {
       // The retry of a keyless record goes elsewhere, so the numbers here never agree again.
       case ProduceResult.ReusedSequence _, ProduceResult.AfterGap _, ProduceResult.OutcomeUnknown _
           when write.allowsDuplicates() ->
-          sendBatch(write, batch.withProducer(ProducerBatch.NO_PRODUCER_ID, 0), sink, callback);
+          sendBatch(write, batch.removeProducer(), sink, callback);
       case ProduceResult.ReusedSequence _ when !hasConflictTimedOut(write) ->
           callback.accept(new ProduceResult.Refused());
       default -> callback.accept(result);

@@ -8,7 +8,6 @@ import dev.ebb.gateway.batch.BatchHeader;
 import dev.ebb.gateway.batch.BatchValidator;
 import dev.ebb.gateway.batch.BatchValidator.ValidBatch;
 import dev.ebb.worker.topic.ProduceResult;
-import dev.ebb.worker.topic.ProducerBatch;
 import dev.ebb.worker.topic.RecordFingerprint;
 import dev.ebb.worker.topic.TopicService;
 import dev.ebb.worker.topic.TopicService.TopicDescriptor;
@@ -238,7 +237,8 @@ public final class ProduceHandler {
       AnonymousBatches.clearProducerFields(batch);
       ValidBatch valid = validator.validateBatch(batch, mayRenumber);
       return new ValidBatch(
-          valid.logged().withProducer(ProducerBatch.NO_PRODUCER_ID, 0), valid.decoded());
+          valid.logged().withSession(connectionId, RecordFingerprint.NONE).removeProducer(),
+          valid.decoded());
     }
     ValidBatch valid = validator.validateBatch(records, mayRenumber);
     var lastRecord = RecordFingerprint.of(valid.decoded().messages().getLast());

@@ -41,10 +41,12 @@ public final class TopicClient {
   private static final int MAX_STATE_CHARS = 16 << 20;
   private static final Duration RETRY_DELAY = Duration.ofMillis(25);
   private static final Duration MAX_LAYOUT_AGE = Duration.ofMillis(500);
+  private static final Duration MAX_FALLBACK_AGE = Duration.ofSeconds(10);
+  private static final Duration LAYOUT_TIMEOUT = Duration.ofMillis(200);
   private static final Duration FIRST_REFRESH_INTERVAL = Duration.ofSeconds(1);
   private static final Duration REFRESH_INTERVAL = Duration.ofSeconds(10);
 
-  private record CachedLayout(Layout layout, long expiryNanos) {}
+  private record CachedLayout(Layout layout, long timeNanos) {}
 
   private final EventLoop loop;
   private final Network network;
@@ -73,13 +75,48 @@ public final class TopicClient {
 
   public Layout getLayout() {
     CachedLayout cached = cachedLayout;
-    return cached != null && cached.expiryNanos() - loop.getNanoTime() > 0
-        ? cached.layout()
-        : storeLayout((Layout) callAnyWorker(new RpcMessage.DescribeTopics()));
+    long ageNanos = cached == null ? Long.MAX_VALUE : loop.getNanoTime() - cached.timeNanos();
+    Body known =
+        cached == null || ageNanos > MAX_FALLBACK_AGE.toNanos()
+            ? null
+            : ageNanos < MAX_LAYOUT_AGE.toNanos()
+                ? cached.layout()
+                : refreshLayout(cached.layout());
+    return known instanceof Layout layout ? layout : fetchLayout();
+  }
+
+  private Layout fetchLayout() {
+    return storeLayout((Layout) callAnyWorker(new RpcMessage.DescribeTopics()));
+  }
+
+  /**
+   * Returns {@code previous} if the chosen worker is slow. The owners would not see that stall of
+   * the writes, and so could make their records late.
+   */
+  private Body refreshLayout(Layout previous) {
+    Address worker = chooseWorker();
+    preferredWorker = null;
+    return connections
+        .send(worker, new RpcMessage.DescribeTopics())
+        .whenComplete(
+            (answer, _) -> {
+              if (answer instanceof Layout layout) {
+                preferredWorker = worker;
+                storeLayout(layout);
+              }
+            })
+        .copy()
+        .completeOnTimeout(previous, LAYOUT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+        .join();
   }
 
   public Topic getTopic(String name) {
-    List<Topic> topics = getLayout().topics();
+    List<Topic> known = getLayout().topics();
+    // A deploy may have added the topic since.
+    List<Topic> topics =
+        known.stream().anyMatch(topic -> topic.getName().equals(name))
+            ? known
+            : fetchLayout().topics();
     return topics.stream()
         .filter(topic -> topic.getName().equals(name))
         .findAny()
@@ -302,7 +339,7 @@ public final class TopicClient {
   private Layout storeLayout(Layout layout) {
     workers = layout.workers();
     lastKnownWorkers = workers;
-    cachedLayout = new CachedLayout(layout, loop.getNanoTime() + MAX_LAYOUT_AGE.toNanos());
+    cachedLayout = new CachedLayout(layout, loop.getNanoTime());
     return layout;
   }
 }

@@ -147,8 +147,9 @@ public final class TopicServer implements Receiver<RpcMessage> {
             unansweredBatchBytes -= sizeBytes;
             respond.accept(new RpcMessage.Produced(result));
           });
-      // Only Kafka clients have sessions, and the forwarding worker has paced them already.
-      if (request.batch().sessionId() != 0) {
+      // The forwarding worker has paced a Kafka client already. An HTTP sender's session is
+      // negative.
+      if (request.batch().sessionId() > 0) {
         service.getInputSchedule().onUrgentRequest(connection);
       }
     }

@@ -30,8 +30,9 @@ public final class TopicWriter {
    * Identifies a request.
    *
    * @param producerId {@link ProducerBatch#NO_PRODUCER_ID} if a retry may duplicate records
+   * @param connectionHash tells the senders without a producer id apart
    */
-  public record RequestId(long producerId, int sequence) {}
+  public record RequestId(long producerId, int sequence, int connectionHash) {}
 
   private record EncodedBatch(int index, int baseSequence, int recordCount, Bytes payload) {}
 
@@ -189,7 +190,12 @@ public final class TopicWriter {
 
     CompletableFuture<Body> sendBatch(RpcMessage.Topic topic, long fingerprint) {
       EncodedBatch next = batches.element();
-      // A session for each batch, since no answer confirms that the client has an earlier one.
+      // With an id, each batch has a session: no answer confirms that the client has an earlier
+      // one.
+      long sessionId =
+          request.producerId() == ProducerBatch.NO_PRODUCER_ID
+              ? -Integer.toUnsignedLong(request.connectionHash())
+              : next.index;
       var batch =
           new ProducerBatch(
               request.producerId(),
@@ -198,7 +204,7 @@ public final class TopicWriter {
               next.recordCount,
               fingerprint,
               next.payload,
-              next.index,
+              sessionId,
               RecordFingerprint.NONE);
       return client.send(topic, index, new RpcMessage.Produce(topicName, index, batch));
     }

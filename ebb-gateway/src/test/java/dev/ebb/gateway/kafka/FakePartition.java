@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 
@@ -37,6 +38,7 @@ final class FakePartition {
   boolean isRestored;
   int leaderLookupCount;
 
+  private final List<Long> senderIds = new CopyOnWriteArrayList<>();
   private final EventLoop loop;
   private final IntFunction<BatchDecoder> decoders;
   private final ProducerTable producers =
@@ -71,7 +73,12 @@ final class FakePartition {
     withheldAcknowledgements.clear();
   }
 
+  List<Long> getSenderIds() {
+    return senderIds;
+  }
+
   void produce(int node, ProducerBatch batch, Consumer<ProduceResult> callback) {
+    senderIds.add(batch.getSenderId());
     ProduceResult result = isServedBy(node) ? admitBatch(batch) : new ProduceResult.NotLeader();
     if (!(result instanceof ProduceResult.Acknowledged)) {
       callback.accept(result);

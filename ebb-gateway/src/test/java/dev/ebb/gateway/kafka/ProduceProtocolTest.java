@@ -20,6 +20,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.ProduceRequestData;
@@ -31,6 +32,7 @@ import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -292,6 +294,24 @@ class ProduceProtocolTest {
     cluster.updateCatalog(catalog -> catalog.changeCatalog(change).join());
     assertThat(produceAsKafkaJs(encodeValue(0, "keyless"))).containsExactly(Errors.NONE);
     assertThat(cluster.getValues(0)).containsExactly("keyless");
+  }
+
+  @Test
+  void makesEachConnectionWithoutAProducerIdASender() throws IOException {
+    var change = new CatalogChange.ConfigureTopic(FakeCluster.INPUT, true, null, null, null);
+    cluster.updateCatalog(catalog -> catalog.changeCatalog(change).join());
+    byte[] batch =
+        Utils.toArray(
+            MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(0, new byte[1])).buffer());
+
+    try (var other = new RawClient(cluster.getPort(0))) {
+      for (RawClient sender : List.of(client, other, client)) {
+        sender.call(createProduceRequest(0, batch), 11, ProduceResponseData.class);
+      }
+    }
+
+    List<Long> senderIds = cluster.queryPartition(0, FakePartition::getSenderIds);
+    assertThat(senderIds.get(0)).isEqualTo(senderIds.get(2)).isNotEqualTo(senderIds.get(1));
   }
 
   private List<Errors> retryAfterGapAsJavaClient() throws IOException {

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
 
 /** A coordinator, and a worker with one topic whose requests a function answers. */
@@ -41,6 +42,9 @@ final class FakeRpcCluster implements AutoCloseable {
       new TopicClient(
           loop, network, new CoordinatorList(Map.of(new NodeId(1), network.getAddress())));
 
+  final AtomicInteger ignoredLayoutRequestCount = new AtomicInteger();
+  volatile boolean ignoresLayoutRequests;
+
   FakeRpcCluster(int partitionCount, UnaryOperator<Body> worker) throws IOException {
     var topic =
         new RpcMessage.Topic(
@@ -53,6 +57,10 @@ final class FakeRpcCluster implements AutoCloseable {
           boolean isLayoutRequest = message.body() instanceof RpcMessage.DescribeTopics;
           if (isLayoutRequest) {
             firstLayoutRequest.complete(null);
+            if (ignoresLayoutRequests) {
+              ignoredLayoutRequestCount.incrementAndGet();
+              return;
+            }
           }
           connection.send(
               new RpcMessage(

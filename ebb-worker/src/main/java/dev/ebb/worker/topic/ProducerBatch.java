@@ -55,6 +55,11 @@ public record ProducerBatch(
         lastRecord);
   }
 
+  /** Returns a batch whose retries cannot be recognized. Its session still names its sender. */
+  public ProducerBatch removeProducer() {
+    return withProducer(NO_PRODUCER_ID, 0).withSession(sessionId, RecordFingerprint.NONE);
+  }
+
   public ProducerBatch withProducer(long producerId, int baseSequence) {
     return new ProducerBatch(producerId, 0, baseSequence, recordCount, fingerprint, payload);
   }

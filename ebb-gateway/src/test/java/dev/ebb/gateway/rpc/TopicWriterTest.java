@@ -1,0 +1,65 @@
+package dev.ebb.gateway.rpc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ebb.api.Format;
+import dev.ebb.worker.topic.ProduceResult;
+import dev.ebb.worker.topic.ProducerBatch;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class TopicWriterTest {
+  private final List<Long> senderIds = new CopyOnWriteArrayList<>();
+  private FakeRpcCluster cluster;
+
+  @BeforeEach
+  void startCluster() throws IOException {
+    cluster =
+        new FakeRpcCluster(
+            1,
+            request -> {
+              senderIds.add(((RpcMessage.Produce) request).batch().getSenderId());
+              return new RpcMessage.Produced(new ProduceResult.Acknowledged(0));
+            });
+  }
+
+  @AfterEach
+  void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void makesEachConnectionWithoutAProducerIdASender() {
+    List.of(7, -8, 7).forEach(this::writeRecord);
+
+    assertThat(senderIds.get(0)).isEqualTo(senderIds.get(2)).isNotEqualTo(senderIds.get(1));
+  }
+
+  @Test
+  void writesToTheKnownOwnerWhileAWorkerDoesNotDescribeTheTopics() {
+    writeRecord(7);
+    cluster.ignoresLayoutRequests = true;
+
+    int writeCount = 1;
+    for (; cluster.ignoredLayoutRequestCount.get() == 0; writeCount++) {
+      writeRecord(7);
+    }
+
+    assertThat(senderIds).hasSize(writeCount);
+  }
+
+  private void writeRecord(int connectionHash) {
+    TopicClient client = cluster.getClient();
+    var writer =
+        new TopicWriter(
+            client,
+            client.getTopic(FakeRpcCluster.TOPIC),
+            new TopicWriter.RequestId(ProducerBatch.NO_PRODUCER_ID, 0, connectionHash));
+    writer.addRecord(Format.TEXT.toMessage("record"));
+    writer.flush(0);
+  }
+}
