@@ -25,7 +25,8 @@ A class in an untyped field is seen only at run time, and is refused when it is 
 
 ## Cost
 
-The checks run when a codec is derived. The table covers all fixes of the codecs since 0.4.0: a round trip in ns, on one thread of a busy shared VM, in four alternating runs.
+The checks run when a codec is derived. The first interpreter inlined recursive calls up to its limit, and took up to 4 s for one of the classes in `ebb.jar`. It now inlines no method within itself.
+The table covers all fixes of the codecs since 0.4.0: a round trip in ns, on one thread of a busy shared VM, in four alternating runs.
 A `HashMap` in a record may cost about 15% more. Elsewhere, the noise exceeds any difference. The code of records without maps or objects is unchanged.
 
 | Value | 0.4.0 | With the fixes |

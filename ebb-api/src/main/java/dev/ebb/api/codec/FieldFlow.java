@@ -48,6 +48,7 @@ record FieldFlow(String methodName, List<Step> steps, List<MethodModel> calledMe
     /** Returns a value that may be any of {@code options}. */
     static Value merge(List<Value> options) {
       Value result = computeFrom(options);
+      result.aliases.clear();
       for (Value option : options) {
         result.aliases.addAll(option.aliases);
         result.viewedAliases.addAll(option.viewedAliases);

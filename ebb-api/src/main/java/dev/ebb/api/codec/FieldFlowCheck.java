@@ -11,6 +11,7 @@ import dev.ebb.api.codec.FieldFlow.Value;
 import java.lang.classfile.CodeModel;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.instruction.FieldInstruction;
+import java.lang.constant.ConstantDescs;
 import java.lang.reflect.AccessFlag;
 import java.lang.reflect.Field;
 import java.util.ArrayList;
@@ -48,13 +49,13 @@ final class FieldFlowCheck {
   private final ClassCode code;
   private final List<Field> storedFields;
   private final List<Field> omittedFields;
-  private final List<FieldFlow> flows;
+  private final Lazy<List<FieldFlow>> flows;
 
   private FieldFlowCheck(Class<?> type, List<Field> storedFields) {
     this.storedFields = storedFields;
     code = new ClassCode(type);
     omittedFields = code.getFields().stream().filter(each -> !storedFields.contains(each)).toList();
-    flows = listFlows(type);
+    flows = new Lazy<>(() -> listFlows(type));
   }
 
   /** Returns why the {@code storedFields} do not describe an instance of {@code type}. */
@@ -66,7 +67,9 @@ final class FieldFlowCheck {
   }
 
   private Optional<Refusal> checkField(Field field, String path) {
-    if (isContainer(field) && flows.stream().anyMatch(flow -> storesView(flow, field))) {
+    if (isContainer(field)
+        && code.getFields().size() > 1
+        && flows.get().stream().anyMatch(flow -> storesView(flow, field))) {
       return Optional.of(
           new Refusal(
               path,
@@ -89,10 +92,14 @@ final class FieldFlowCheck {
         .filter(_ -> losesUpdates(field));
   }
 
-  /** A private method counts only within its callers. */
+  /**
+   * A private method counts only within its callers. Only constructors assign a record's fields.
+   */
   private List<FieldFlow> listFlows(Class<?> type) {
     var methods = new ArrayList<>(code.getMethods());
-    if (!omittedFields.isEmpty()) {
+    if (type.isRecord()) {
+      methods.removeIf(method -> !method.methodName().equalsString(ConstantDescs.INIT_NAME));
+    } else if (!omittedFields.isEmpty()) {
       Arrays.stream(type.getNestMembers())
           .filter(member -> !member.isAssignableFrom(type))
           .flatMap(member -> ClassCode.readMethods(member).stream())
@@ -149,16 +156,16 @@ final class FieldFlowCheck {
 
   private boolean cachesHashCode(Field field) {
     return HASH_TYPES.contains(field.getType())
-        && flows.stream()
+        && ComparedFields.listFlows(code).stream().anyMatch(flow -> flow.readsField(field))
+        && flows.get().stream()
             .flatMap(flow -> flow.streamValues(field))
-            .anyMatch(value -> value.sources().contains(Mark.HASH_CODE))
-        && ComparedFields.listFlows(code).stream().anyMatch(flow -> flow.readsField(field));
+            .anyMatch(value -> value.sources().contains(Mark.HASH_CODE));
   }
 
   private boolean losesUpdates(Field field) {
-    return flows.stream().anyMatch(flow -> updatesField(flow, field))
-        && flows.stream().anyMatch(flow -> readsEarlierValue(flow, field))
-        && flows.stream().noneMatch(flow -> rebuildsField(flow, field));
+    return flows.get().stream().anyMatch(flow -> updatesField(flow, field))
+        && flows.get().stream().anyMatch(flow -> readsEarlierValue(flow, field))
+        && flows.get().stream().noneMatch(flow -> rebuildsField(flow, field));
   }
 
   /** The decoder runs the constructor without parameters. */

@@ -90,6 +90,7 @@ final class FlowInterpreter {
   private final ClassCode code;
   private final List<Step> steps;
   private final List<MethodModel> inlinedMethods;
+  private final List<MethodModel> callStack = new ArrayList<>();
   private final Frame frame = new Frame();
   private final Map<Label, Frame> framesByTarget = new HashMap<>();
   private final List<Value> results = new ArrayList<>();
@@ -119,9 +120,15 @@ final class FlowInterpreter {
         root.inlinedMethods.subList(1, root.inlinedMethods.size()));
   }
 
+  private boolean canInline(MethodModel method) {
+    return inlinedMethods.size() < MAX_INLINED_COUNT && !callStack.contains(method);
+  }
+
   private Value inlineMethod(MethodModel method, List<Value> arguments) {
     inlinedMethods.add(method);
     var callee = new FlowInterpreter(code, steps, inlinedMethods);
+    callee.callStack.addAll(callStack);
+    callee.callStack.add(method);
     var types = new ArrayList<>(method.methodTypeSymbol().parameterList());
     if (!method.flags().has(AccessFlag.STATIC)) {
       types.addFirst(ConstantDescs.CD_Object);
@@ -252,7 +259,7 @@ final class FlowInterpreter {
                 name,
                 call.type().stringValue(),
                 /* isVirtual= */ call.opcode() == Opcode.INVOKEVIRTUAL)
-            .filter(_ -> !createsOther && inlinedMethods.size() < MAX_INLINED_COUNT);
+            .filter(method -> !createsOther && canInline(method));
     Value result =
         target.isPresent()
             ? inlineMethod(target.get(), operands)
@@ -305,7 +312,7 @@ final class FlowInterpreter {
                     body.methodName(),
                     body.lookupDescriptor(),
                     /* isVirtual= */ false)
-                .filter(_ -> inlinedMethods.size() < MAX_INLINED_COUNT)
+                .filter(this::canInline)
                 .map(method -> inlineMethod(method, captured))
                 .orElseGet(() -> callReference(body.methodName(), captured)));
       }
