@@ -33,6 +33,9 @@ public final class TopicRoutes {
 
   private static final int MAX_JSON_BODY_BYTES = 1 << 20;
 
+  /** From this level on, the leader takes a topic's settings as an operator's request. */
+  private static final Revision LEADER_SETTINGS_LEVEL = Revision.V5;
+
   /** A topic in {@code GET /topics}, with the settings that apply to it. */
   @JsonInclude(JsonInclude.Include.NON_NULL)
   public record TopicView(
@@ -155,7 +158,7 @@ public final class TopicRoutes {
             parseLimit(change.retentionMs()),
             parseLimit(change.retentionBytes()),
             change.deleteUnread());
-    if (FeatureLevel.getActive().isBefore(Revision.V5)) {
+    if (FeatureLevel.getActive().isBefore(LEADER_SETTINGS_LEVEL)) {
       client.configureTopic(catalogChange);
     } else {
       // A blocked worker would submit the change after its timeout, and undo a later one.

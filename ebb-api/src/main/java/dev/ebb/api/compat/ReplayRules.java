@@ -139,6 +139,9 @@ public enum ReplayRules {
 
   // Event time
 
+  /** A stall never lists the unknown producer, which would be taken for a known one. */
+  UNAWAITED_SILENT_OWNERS(Revision.V4),
+
   /** Every event time moves the watermark, however far it is from the clock. */
   UNLIMITED_SKEW(Revision.V1),
 

@@ -1,6 +1,6 @@
 package dev.ebb.worker.task;
 
-import dev.ebb.api.compat.Revision;
+import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.runtime.eventtime.IngressStall;
 import dev.ebb.runtime.eventtime.IngressStall.Kind;
 import dev.ebb.runtime.eventtime.ProducerTracker;
@@ -65,8 +65,7 @@ final class StallTracker {
               ProducerTracker.MAX_REQUEST_TIMEOUT_MS);
       unknownProducerEndMs = Math.max(updateTimeMs, takeoverTimeMs + waitMs);
     }
-    // A replay by release 0.4.0 would take the id for that of a producer.
-    if (updateTimeMs <= unknownProducerEndMs && !Revision.getCurrent().isBefore(Revision.V5)) {
+    if (updateTimeMs <= unknownProducerEndMs && !ReplayRules.UNAWAITED_SILENT_OWNERS.isActive()) {
       listProducer(
           delayedProducerIds,
           IngressStall.UNKNOWN_PRODUCER_ID,
