@@ -30,7 +30,7 @@ Only the last was built. The others were compared by what they get wrong.
 | `SendClock`: count the gaps in a producer's timestamps that coincide with its stalls | Chosen. |
 
 A producer that never blocks has no such gaps, and is current as soon as its timestamps are. The end of another's backlog cannot be seen, so it is assumed to gain a second in four,
-and more if it pauses. A slower one can still lose pairs.
+and more if it pauses. A slower one is [judged by its record count](../bugs/event-time/join-with-slow-catch-up.md).
 
 ## Wrong guesses
 

@@ -15,4 +15,12 @@ passes that watch on. The test is `WatermarkStallTest.waitsForNewProducerWhileFa
 | Wait for producers that got metadata or an id, or that other partitions know | The silent worker may have given out both, and a producer that never writes to the partition cannot be seen to return. Not built. |
 | A migration hands over a whole timeout | Built: the planner moved a task 0.9 s after its failover, and after a pause of 10 s windows missed a test's bound of 15 s. |
 
-**Still open.** After a shorter cut, or one without a failover, TCP's backoff can outlast the 12 s. A second failover can forget the first silent worker. No wait covers a client that keeps stale metadata for minutes.
+**The remaining cases.** Three were fixed later, with tests in `StallTrackerTest` and `PartitionWatermarkTest`.
+
+| Case | Fix | Cost |
+| --- | --- | --- |
+| The silent worker returns within 12 s of the failover | Blocks prolong the wait from the failover on, so it lasts 12 s beyond the return. | Up to 12 s more after a short pause. |
+| A pause or isolation without a failover | The worker prolongs the wait to the outage's length, up to a minute. | `WatermarkStallTest.waitsForReconnectBackoffAfterIsolation` expected windows 20 s after an isolation of 20 s. Its producer now returns after 17 s instead of 10, and windows follow within 10 s as before. |
+| The next owner fails too | The partition stores whether its last block had a silent owner. The second failover then waits until 72 s after the first. | That wait. |
+
+No wait covers a client that keeps stale metadata for minutes.

@@ -55,6 +55,11 @@ record EventTimeDeduplicator<K, T, I>(
   }
 
   @Override
+  public boolean delaysOutputs() {
+    return false;
+  }
+
+  @Override
   public List<OutputTag<?>> listLateTags() {
     return timing.streamLateTags().toList();
   }

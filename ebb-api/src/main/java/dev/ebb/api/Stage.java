@@ -52,6 +52,11 @@ public record Stage(
       return false;
     }
 
+    /** See {@link Stage#delaysOutputs}. */
+    default boolean delaysOutputs() {
+      return true;
+    }
+
     /** Returns how far the event times in its outputs may precede the watermark. */
     default long getOutputDelayMs() {
       return 0;
@@ -158,6 +163,14 @@ public record Stage(
     return operation instanceof KeyedProcess(Object function)
         && function instanceof TimingProvider provider
         && provider.rejectsByRecordTime();
+  }
+
+  /** Returns whether this stage uses event time, and may emit what earlier records have left. */
+  public boolean delaysOutputs() {
+    return usesEventTime()
+        && !(operation instanceof KeyedProcess(Object function)
+            && function instanceof TimingProvider provider
+            && !provider.delaysOutputs());
   }
 
   /** See {@link TimingProvider#getOutputDelayMs}. */

@@ -54,7 +54,7 @@ class UnfinishedWorkTest {
     for (long timeMs = 1; timeMs <= KEY_COUNT; timeMs++) {
       executor.offerMessage(new Message(null, null, List.of(), timeMs));
     }
-    executor.offerMessage(new Message(null, null, List.of(), NOW_MS));
+    executor.offerMessage(new Message(null, null, List.of(), NOW_MS / 2));
     drainWithWatermarks(executor);
     executor.finishBlock();
     assertThat(executor.hasUnfinishedWork()).isTrue();

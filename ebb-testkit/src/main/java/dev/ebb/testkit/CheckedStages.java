@@ -148,6 +148,11 @@ final class CheckedStages {
     }
 
     @Override
+    public boolean delaysOutputs() {
+      return stage.delaysOutputs();
+    }
+
+    @Override
     public long getOutputDelayMs() {
       return stage.getOutputDelayMs();
     }

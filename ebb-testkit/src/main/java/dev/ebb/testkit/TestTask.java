@@ -107,7 +107,10 @@ final class TestTask {
     } else if (!block.messages.isEmpty()) {
       executor.offerSender(
           new BatchSender.Producer(
-              BatchSender.Producer.IN_PROCESS_ID, block.timeMs, /* activeDurationMs= */ 0));
+              BatchSender.Producer.IN_PROCESS_ID,
+              block.timeMs,
+              /* activeDurationMs= */ 0,
+              block.messages.size()));
     }
     block.messages.forEach(executor::offerMessage);
     block.handoffs.forEach(

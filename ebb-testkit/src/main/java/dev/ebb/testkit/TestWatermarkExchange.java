@@ -36,7 +36,8 @@ final class TestWatermarkExchange {
     participants.forEach(
         (task, participant) -> {
           participant.isSource = topology.getChain(task).isSource();
-          participant.inbox.offerSummary(summary.selectLinksTo(task.chain(), topology.layout()));
+          participant.inbox.offerSummary(
+              summary.selectLinksTo(task.chain(), topology.layout(), topology));
         });
   }
 

@@ -53,11 +53,29 @@ class InputBacklogTest {
   }
 
   @Test
-  void closesWindowsSoonAfterBacklogEndsWithCurrentRecord() {
+  void closesWindowsSoonAfterBacklogEndsWithCurrentRecords() {
+    sendBacklog(20, 3000);
+    sendCurrentRecords(2);
+    cluster.advanceTime(1500);
+    assertThat(getLatestWindowEndMs()).isGreaterThan(cluster.timeMs - 6000);
+  }
+
+  @Test
+  void closesWindowsAtIdleTimeoutAfterBacklogEndsWithOneCurrentRecord() {
+    sendBacklog(20, 3000);
+    long endMs = cluster.timeMs;
+    sendTimes(0, endMs);
+    cluster.advanceTime(10_500);
+    assertThat(getLatestWindowEndMs()).isGreaterThan(endMs - 2500);
+  }
+
+  @Test
+  void waitsForBacklogThatPausesAfterCurrentRecord() {
     sendBacklog(20, 3000);
     sendTimes(0, cluster.timeMs);
-    cluster.advanceTime(3500);
-    assertThat(getLatestWindowEndMs()).isGreaterThan(cluster.timeMs - 6000);
+    cluster.advanceTime(9000);
+    sendBacklog(20, 3000);
+    assertThat(cluster.getTexts("late")).isEmpty();
   }
 
   @Test

@@ -33,6 +33,7 @@ import dev.ebb.worker.ownership.WorkerServices;
 import dev.ebb.worker.serving.IsolationDetector;
 import dev.ebb.worker.serving.ReadBarrier;
 import dev.ebb.worker.serving.StateReader;
+import dev.ebb.worker.serving.UptimeMeter;
 import dev.ebb.worker.serving.WorkerTopicService;
 import dev.ebb.worker.standby.Standbys;
 import dev.ebb.worker.task.BufferLimits;
@@ -94,6 +95,7 @@ public final class Worker implements AutoCloseable {
   private final CallSampler callSampler;
   private final Cancellable reporting;
   private final IsolationDetector isolation;
+  private final UptimeMeter uptime;
   private final Cancellable isolationCheck;
   private final Ticker ticker;
   private @Nullable IllegalStateException crash;
@@ -115,6 +117,7 @@ public final class Worker implements AutoCloseable {
     monitoredStore = new MonitoredObjectStore(environment.objectStore());
     objectStore = new CountingObjectStore(monitoredStore);
     peerBytesMeter = new PeerBytesMeter(network, control);
+    uptime = new UptimeMeter(loop);
     services = createServices(environment, versions);
     TaskServices taskServices = services.taskServices();
     groupCommit = taskServices.groupCommit();
@@ -130,8 +133,7 @@ public final class Worker implements AutoCloseable {
             table::getTask,
             environment.relayThresholdScale(),
             environment.isSingleMachine());
-    watermarks =
-        new WatermarkExchange(loop, network, control, versions::getLayout, table::listTasks);
+    watermarks = new WatermarkExchange(loop, network, control, versions, table::listTasks);
     flushTransport = new FlushTransport(loop, network, control, table::getTask);
     warmUp = new WarmUpController(services, table, warmUpRunner);
     standbys =
@@ -147,7 +149,7 @@ public final class Worker implements AutoCloseable {
         new IsolationDetector(
             control::isLeaderResponsive, () -> !table.isEmpty(), groupCommit::probeLog);
     isolationCheck =
-        new AlignedTimer(loop, IsolationDetector.CHECK_INTERVAL, isolation::checkConnectivity);
+        new AlignedTimer(loop, IsolationDetector.CHECK_INTERVAL, this::checkConnectivity);
     topicService =
         new WorkerTopicService(
             loop,
@@ -258,6 +260,7 @@ public final class Worker implements AutoCloseable {
                 environment.stallsMs(),
                 groupCommit::getSlowestReplica),
             this::isIsolated,
+            uptime::getUptimeMs,
             this::addReadyChannel,
             this::requestFlush,
             control::mayBeLoadingTable);
@@ -268,6 +271,11 @@ public final class Worker implements AutoCloseable {
         background,
         stateEngine,
         new CheckpointStore(loop, objectStore, control));
+  }
+
+  private void checkConnectivity() {
+    isolation.checkConnectivity();
+    uptime.recordCheck(isolation.isIsolated());
   }
 
   private boolean isIsolated() {

@@ -218,6 +218,7 @@ class WatermarkStallTest {
     assertThat(consumer.listReceived("late", 0)).isEmpty();
   }
 
+  /** After a silence of 20 s, TCP's next retransmission can be as far away. */
   @Test
   void waitsForReconnectBackoffAfterIsolation() {
     startCluster(1, /* startsNewChain= */ true);
@@ -231,7 +232,7 @@ class WatermarkStallTest {
     long sendTimeMs = cluster.getLoop().getWallTimeMs();
     simulation.runFor(Duration.ofMillis(LAG_MS));
     peers.forEach(node -> node.getMachine().resume());
-    simulation.runFor(Duration.ofSeconds(10));
+    simulation.runFor(Duration.ofSeconds(17));
     deliverDelayedBatch(1, sendTimeMs);
 
     assertWindowsCloseWithin(Duration.ofSeconds(10));

@@ -160,6 +160,33 @@ public enum ReplayRules {
    */
   WATERMARK_HANDOFFS(Revision.V3),
 
+  /** A stage passes the open windows and pending timers of an earlier one that is idle. */
+  SKIPPED_IDLE_STAGES(Revision.V4),
+
+  /** A stage uses the longest idle timeout and skew of all topics, whichever it reads. */
+  PIPELINE_WIDE_HOLDS(Revision.V4),
+
+  /** A sliding window can close before an earlier window that starts within it. */
+  UNLAGGED_SLIDING_WINDOWS(Revision.V4),
+
+  /** An event time that is ahead counts as the task's time, however long its record has waited. */
+  FAST_CLOCKS_AT_TASK_TIME(Revision.V4),
+
+  /**
+   * A lagging producer holds the watermark for only 2 s until it is behind others, and never for a
+   * lag of up to 500 ms.
+   */
+  BRIEF_FEED_HOLDS(Revision.V4),
+
+  /** A move to a returned node and a second failover do not prolong the wait for producers. */
+  BRIEF_RECONNECT_WAITS(Revision.V4),
+
+  /** A backlog that pauses for 3 s after a current record counts as ended. */
+  UNPAUSED_BACKLOGS(Revision.V4),
+
+  /** A join assumes that a blocked producer catches up at 1.25 times its rate. */
+  ASSUMED_CATCH_UP_RATE(Revision.V4),
+
   // Outputs and handoffs
 
   /** A block's outputs are routed and sent at once, whatever their size. */

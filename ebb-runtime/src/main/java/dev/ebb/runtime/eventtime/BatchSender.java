@@ -6,6 +6,10 @@ import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
+import dev.ebb.api.codec.RevisionCodec;
+import dev.ebb.api.compat.FeatureLevel;
+import dev.ebb.api.compat.Revision;
+import dev.ebb.api.compat.Since;
 import java.util.List;
 
 /** Who has sent all records of a batch. */
@@ -17,11 +21,14 @@ public sealed interface BatchSender permits SourceReport, BatchSender.Producer {
    * @param timestampMs the timestamp of the batch's last record, or a negative number
    * @param activeDurationMs the span of the batch's timestamps, less the longest gap between them
    */
-  record Producer(long id, long timestampMs, long activeDurationMs) implements BatchSender {
+  record Producer(
+      long id, long timestampMs, long activeDurationMs, @Since(Revision.V5) int recordCount)
+      implements BatchSender {
     /** The id of the test driver, which no network fault can cut off. */
     public static final long IN_PROCESS_ID = -1;
 
-    private static final Codec<Producer> CODEC = Codecs.ofRecord(Producer.class);
+    /** From level 5 on, the record count follows. */
+    private static final Codec<Producer> CODEC = new RevisionCodec<>(Producer.class, Revision.V4);
 
     /** A report starts with its source's id, which is never this one. */
     private static final long MARKER = -1;
@@ -35,14 +42,31 @@ public sealed interface BatchSender permits SourceReport, BatchSender.Producer {
         maxGapMs = Math.max(maxGapMs, message.timestampMs() - previousMs);
         previousMs = message.timestampMs();
       }
-      return new Producer(id, previousMs, Math.max(0, previousMs - firstMs - maxGapMs));
+      return new Producer(
+          id, previousMs, Math.max(0, previousMs - firstMs - maxGapMs), messages.size());
+    }
+
+    @Override
+    public Producer describePart(List<Message> messages) {
+      return of(id, messages);
+    }
+
+    private static Producer decode(Decoder decoder) {
+      Producer first = CODEC.decode(decoder);
+      int recordCount = decoder.getRemaining() > 0 ? Codecs.INT.decode(decoder) : 0;
+      return new Producer(first.id, first.timestampMs, first.activeDurationMs, recordCount);
     }
   }
+
+  /**
+   * Returns this sender with the timestamps of only the non-empty {@code messages} of its batch.
+   */
+  BatchSender describePart(List<Message> messages);
 
   static BatchSender decodeSender(Bytes encoded) {
     var decoder = new Decoder(encoded);
     return Codecs.LONG.decode(decoder) == Producer.MARKER
-        ? Producer.CODEC.decode(decoder)
+        ? Producer.decode(decoder)
         : SourceReport.CODEC.decode(new Decoder(encoded));
   }
 
@@ -52,6 +76,9 @@ public sealed interface BatchSender permits SourceReport, BatchSender.Producer {
       case Producer producer -> {
         Codecs.LONG.encode(Producer.MARKER, encoder);
         Producer.CODEC.encode(producer, encoder);
+        if (!FeatureLevel.getWritten().isBefore(Revision.V5)) {
+          Codecs.INT.encode(producer.recordCount, encoder);
+        }
       }
     }
   }

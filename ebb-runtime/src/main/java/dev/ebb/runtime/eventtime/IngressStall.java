@@ -1,5 +1,6 @@
 package dev.ebb.runtime.eventtime;
 
+import dev.ebb.api.compat.ReplayRules;
 import java.util.List;
 
 /**
@@ -28,6 +29,12 @@ public record IngressStall(
    */
   public static final long UNKNOWN_PRODUCER_ID = Long.MIN_VALUE;
 
+  /**
+   * As a refused producer, it stands for all active ones, which may still be in a backoff from
+   * their failed attempts to reach the task's new owner.
+   */
+  public static final long ACTIVE_PRODUCERS_ID = Long.MIN_VALUE + 1;
+
   /** Each kind includes the earlier ones. The ordinals are logged. */
   public enum Kind {
     /** Only the listed producers were held back. */
@@ -36,6 +43,11 @@ public record IngressStall(
     PAUSE,
     /** Producers must find the task again, and may first wait for their request timeouts. */
     DISCONNECTION
+  }
+
+  boolean hasRefusedActiveProducers() {
+    return refusedProducerIds.contains(ACTIVE_PRODUCERS_ID)
+        && !ReplayRules.BRIEF_RECONNECT_WAITS.isActive();
   }
 
   IngressStall withStartTime(long timeMs) {

@@ -1,6 +1,7 @@
 package dev.ebb.runtime.eventtime;
 
 import dev.ebb.api.EventTimeSettings;
+import dev.ebb.api.compat.ReplayRules;
 import it.unimi.dsi.fastutil.longs.LongList;
 import org.jspecify.annotations.Nullable;
 
@@ -28,8 +29,7 @@ public record PartitionClock(EventClock clock, boolean isStalled, @Nullable Time
       long durationMs, boolean hasBlockedProducer, long idleTimeoutMs, long nowMs) {
     // Once only current records arrive, a lasting overload must not keep the windows open.
     TimeJump delayed =
-        jump != null
-                && clock.activityTimeMs() == Math.max(clock.advanceTimeMs(), jump.arrivalTimeMs())
+        jump != null && endsWithBacklog(jump)
             ? jump.applyStall(durationMs, hasBlockedProducer, idleTimeoutMs, nowMs)
             : jump;
     return new PartitionClock(clock, /* isStalled= */ true, delayed);
@@ -77,7 +77,10 @@ public record PartitionClock(EventClock clock, boolean isStalled, @Nullable Time
         jump);
   }
 
-  /** Adopts the jump if its period has ended without a gain of the backlog. */
+  /**
+   * Adopts the jump if its period has ended without a gain of the backlog, and without a pause of
+   * it that is shorter than the idle timeout.
+   */
   public PartitionClock advanceTime(EventTimeSettings settings, long nowMs) {
     if (jump == null || nowMs < jump.checkTimeMs()) {
       return this;
@@ -87,10 +90,28 @@ public record PartitionClock(EventClock clock, boolean isStalled, @Nullable Time
       return new PartitionClock(
           clock, isStalled, jump.startPeriod(backlogMs, settings.idleTimeout().toMillis(), nowMs));
     }
+    long idleTimeoutMs = settings.idleTimeout().toMillis();
+    long silenceMs = nowMs - clock.activityTimeMs();
+    // A feed that sends rarely but steadily is never silent for half of the growing periods.
+    if (backlogMs < jump.eventTimeMs()
+        && endsWithBacklog(jump)
+        && 2 * silenceMs >= nowMs - jump.arrivalTimeMs()
+        && silenceMs < idleTimeoutMs
+        && !ReplayRules.UNPAUSED_BACKLOGS.isActive()) {
+      return new PartitionClock(
+          clock,
+          isStalled,
+          jump.extendPeriod(backlogMs, clock.activityTimeMs(), idleTimeoutMs, nowMs));
+    }
     long maxLagMs = settings.getMaxLag().toMillis();
     return new PartitionClock(
         clock.addEventTime(jump.eventTimeMs(), /* wasIdle= */ false, maxLagMs, nowMs),
         isStalled,
         null);
+  }
+
+  /** Returns whether the last batch has advanced the backlog, or has brought {@code pending}. */
+  private boolean endsWithBacklog(TimeJump pending) {
+    return clock.activityTimeMs() == Math.max(clock.advanceTimeMs(), pending.arrivalTimeMs());
   }
 }

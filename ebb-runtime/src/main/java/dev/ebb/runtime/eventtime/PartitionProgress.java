@@ -1,6 +1,8 @@
 package dev.ebb.runtime.eventtime;
 
 import dev.ebb.api.EventTimeSettings;
+import dev.ebb.api.compat.Revision;
+import dev.ebb.api.compat.Since;
 import dev.ebb.runtime.watermark.MergedWatermark;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -26,7 +28,8 @@ public record PartitionProgress(
     MergedWatermark merged,
     long skippedSinceMs,
     long resumedMs,
-    boolean hasStarted) {
+    boolean hasStarted,
+    @Since(Revision.V5) Map<Long, FastClocks.Lead> leadsBySender) {
   public static final PartitionProgress INITIAL =
       new PartitionProgress(
           PartitionClock.of(EventClock.createEmpty(0)),
@@ -37,7 +40,8 @@ public record PartitionProgress(
           MergedWatermark.INITIAL,
           /* skippedSinceMs= */ 0,
           /* resumedMs= */ 0,
-          /* hasStarted= */ false);
+          /* hasStarted= */ false,
+          /* leadsBySender= */ Map.of());
 
   /**
    * Returns the progress of a new shard that takes keys from {@code predecessors}, and may take a
@@ -74,6 +78,8 @@ public record PartitionProgress(
     }
     var clocksBySource = new TreeMap<Long, EventClock>();
     all.forEach(old -> clocksBySource.putAll(old.clocksBySource));
+    var leadsBySender = new TreeMap<Long, FastClocks.Lead>();
+    all.forEach(old -> leadsBySender.putAll(old.leadsBySender));
     return new PartitionProgress(
         latest,
         ProducerTracker.State.mergeShards(
@@ -84,7 +90,8 @@ public record PartitionProgress(
         MergedWatermark.INITIAL,
         /* skippedSinceMs= */ 0,
         /* resumedMs= */ 0,
-        all.stream().anyMatch(PartitionProgress::hasStarted));
+        all.stream().anyMatch(PartitionProgress::hasStarted),
+        leadsBySender);
   }
 
   /** Returns the event times of the producers' clocks for which the stages wait. */

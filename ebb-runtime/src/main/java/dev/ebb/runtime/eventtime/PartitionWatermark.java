@@ -1,6 +1,7 @@
 package dev.ebb.runtime.eventtime;
 
 import dev.ebb.api.EventTimeSettings;
+import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.cluster.control.TaskProgress;
 import dev.ebb.runtime.watermark.MergedWatermark;
 import dev.ebb.runtime.watermark.Watermark;
@@ -20,6 +21,7 @@ public final class PartitionWatermark {
   private final long maxLagMs;
   private final ProducerTracker producers;
   private final OldShardClocks oldShardClocks;
+  private final FastClocks fastClocks;
   private PartitionClock clock;
   private long activityMs;
   private Map<Long, EventClock> clocksBySource;
@@ -36,6 +38,7 @@ public final class PartitionWatermark {
         new ProducerTracker(
             settings, /* expectsUnknownProducers= */ false, progress.producers(), nowMs);
     oldShardClocks = new OldShardClocks(settings, progress.oldShardClocks());
+    fastClocks = new FastClocks(settings, progress.leadsBySender());
     clock = progress.clock();
     activityMs = progress.activityMs();
     clocksBySource = progress.clocksBySource();
@@ -47,16 +50,19 @@ public final class PartitionWatermark {
 
   /** Call it at the end of each block. */
   public PartitionProgress takeSnapshot() {
+    ProducerTracker.State producerState = producers.takeSnapshot();
     return new PartitionProgress(
         clock,
-        producers.takeSnapshot(),
+        producerState,
         activityMs,
         oldShardClocks.takeSnapshot(),
         clocksBySource,
         merged,
         skippedSinceMs,
         resumedMs,
-        hasStarted);
+        hasStarted,
+        fastClocks.takeSnapshot(
+            id -> producerState.clocksById().containsKey(id) || clocksBySource.containsKey(id)));
   }
 
   /** Returns 0 for a partition with only connectors, which no other partition can block. */
@@ -89,6 +95,9 @@ public final class PartitionWatermark {
     long nowMs = update.nowMs();
     producers.advanceTime(nowMs);
     hasStarted |= update.sender() != null || !update.times().isEmpty();
+    if (!update.times().isEmpty() && !ReplayRules.FAST_CLOCKS_AT_TASK_TIME.isActive()) {
+      limitTimes(update);
+    }
     if (!update.times().isEmpty() && !(update.sender() instanceof SourceReport)) {
       addProducerBatch(update);
     }
@@ -117,8 +126,20 @@ public final class PartitionWatermark {
             isIdle() ? Long.MAX_VALUE : activityMs + idleTimeoutMs,
             oldShardClocks.findNextDeadlineMs());
     return Math.min(
-        Math.min(producers.toTaskTimeMs(deadlineMs), producers.getUpdateTimeMs()),
+        Math.min(producers.toTaskTimeMs(deadlineMs), producers.getUpdateTimeMs(getEventTimeMs())),
         Math.min(clock.getUpdateTimeMs(), merged.getUpdateTimeMs()));
+  }
+
+  private void limitTimes(PartitionUpdate update) {
+    if (update.sender() instanceof BatchSender.Producer batch) {
+      fastClocks.limitProducerTimes(
+          batch, update.times(), producers.isAwaited(batch.id()), update.nowMs());
+    }
+    for (SourceTable.Entry source : update.sources()) {
+      if (update.sender() instanceof SourceReport batch && batch.id() == source.report().id()) {
+        fastClocks.limitSourceTimes(batch, update.times(), source.caughtUpTimeMs(), update.nowMs());
+      }
+    }
   }
 
   private void addProducerBatch(PartitionUpdate update) {

@@ -1,6 +1,7 @@
 package dev.ebb.runtime.eventtime;
 
 import dev.ebb.api.EventTimeSettings;
+import dev.ebb.api.compat.ReplayRules;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +28,7 @@ record ProducerClock(
   /** Covers a producer's linger time and a flush interval. */
   static final long MAX_CURRENT_LAG_MS = 500;
 
-  private static final long MIN_RETENTION_MS = 60_000;
+  static final long MIN_RETENTION_MS = 60_000;
   private static final long LONG_RETENTION_MS = 86_400_000;
   private static final long MAX_ACTIVE_SILENCE_MS = 600_000;
 
@@ -127,13 +128,19 @@ record ProducerClock(
     return recovery != null && availableMs < recovery.endMs ? recovery : null;
   }
 
-  Hold getHold(EventTimeSettings settings, long availableMs) {
+  /** A producer with a small lag holds nothing back that is older than any such lag. */
+  Hold getHold(EventTimeSettings settings, long availableMs, long nowMs) {
     if (availableMs >= getWaitEndMs()) {
       return Hold.NONE;
     }
     Recovery pending = findRecovery(availableMs);
+    boolean hasSmallLag =
+        pending == null
+            && lastLagMs <= MAX_CURRENT_LAG_MS
+            && !ReplayRules.BRIEF_FEED_HOLDS.isActive();
+    long heldMs = hasSmallLag ? Math.max(eventTimeMs, nowMs - MAX_CURRENT_LAG_MS) : eventTimeMs;
     return new Hold(
-        hasWrongClock(settings) ? Hold.NO_LIMIT : eventTimeMs,
+        hasWrongClock(settings) ? Hold.NO_LIMIT : heldMs,
         pending == null ? Hold.NO_LIMIT : pending.sendTimeMs);
   }
 
@@ -183,7 +190,11 @@ record ProducerClock(
   boolean isAdvancedBy(Arrival batch, EventTimeSettings settings) {
     return batch.eventTimeMs > eventTimeMs
         && (Math.min(minLagMs, batch.getDistanceMs()) <= settings.getMaxAge().toMillis()
-            || minLagMs - batch.getLagMs() > getMaxJitterMs(settings));
+            || gainsOnTaskTime(batch, settings));
+  }
+
+  private boolean gainsOnTaskTime(Arrival batch, EventTimeSettings settings) {
+    return minLagMs - batch.getLagMs() > getMaxJitterMs(settings);
   }
 
   /** A current producer's sudden lag shows that another partition has held it back. */
@@ -214,11 +225,18 @@ record ProducerClock(
    */
   private long selectHoldMs(Arrival batch, EventTimeSettings settings) {
     long disorderMs = settings.maxDisorder().toMillis();
-    if (batch.getLagMs() <= Math.max(MAX_CURRENT_LAG_MS, disorderMs / 2)) {
+    boolean isBrief = ReplayRules.BRIEF_FEED_HOLDS.isActive();
+    if (batch.getLagMs() <= Math.max(isBrief ? MAX_CURRENT_LAG_MS : 0, disorderMs / 2)) {
       return 0;
     }
     boolean isBehindOthers = batch.getDistanceMs() > disorderMs + MAX_CURRENT_LAG_MS;
-    long holdMs = isBehindOthers ? 2 * (batch.availableMs - firstBatchMs) : 0;
+    // One slow batch of a producer that is otherwise current says nothing about its next.
+    boolean hasLastingLag =
+        !isBrief
+            && (minLagMs <= settings.getMaxAge().toMillis() || gainsOnTaskTime(batch, settings))
+            && lastLagMs > disorderMs / 2
+            && (lastLagMs > MAX_CURRENT_LAG_MS || batch.getLagMs() <= MAX_CURRENT_LAG_MS);
+    long holdMs = isBehindOthers || hasLastingLag ? 2 * (batch.availableMs - firstBatchMs) : 0;
     return Math.min(Math.max(holdMs, MAX_BATCH_INTERVAL_MS), settings.idleTimeout().toMillis());
   }
 

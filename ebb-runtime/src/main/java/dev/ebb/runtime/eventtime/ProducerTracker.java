@@ -1,6 +1,9 @@
 package dev.ebb.runtime.eventtime;
 
 import dev.ebb.api.EventTimeSettings;
+import dev.ebb.api.compat.ReplayRules;
+import dev.ebb.api.compat.Revision;
+import dev.ebb.api.compat.Since;
 import dev.ebb.cluster.control.TaskProgress;
 import java.util.Collection;
 import java.util.Collections;
@@ -29,7 +32,7 @@ public final class ProducerTracker {
   /** librdkafka's default {@code socket.timeout.ms}, for which it waits for a silent worker. */
   public static final long MAX_REQUEST_TIMEOUT_MS = 60_000;
 
-  static final long RECONNECT_TIMEOUT_MS = MAX_REQUEST_TIMEOUT_MS + MAX_BACKOFF_MS;
+  public static final long RECONNECT_TIMEOUT_MS = MAX_REQUEST_TIMEOUT_MS + MAX_BACKOFF_MS;
 
   /**
    * A producer that one partition has held back may have a backlog for others, which have seen no
@@ -50,6 +53,7 @@ public final class ProducerTracker {
    *     active
    * @param reconnectEndMs until when a client may wait for the owner before the last disconnection
    * @param earlierReconnectEndMs the same for earlier disconnections
+   * @param hasSilentOwner whether the last block has prolonged the wait for unknown producers
    */
   public record State(
       long offsetMs,
@@ -57,8 +61,10 @@ public final class ProducerTracker {
       long reconnectEndMs,
       long earlierReconnectEndMs,
       Map<Long, ProducerClock> clocksById,
-      Map<Long, Hold> holdsByEndMs) {
-    public static final State INITIAL = new State(UNSTARTED, 0, 0, 0, Map.of(), Map.of());
+      Map<Long, Hold> holdsByEndMs,
+      @Since(Revision.V5) boolean hasSilentOwner) {
+    public static final State INITIAL =
+        new State(UNSTARTED, 0, 0, 0, Map.of(), Map.of(), /* hasSilentOwner= */ false);
 
     /**
      * Returns the state of a new shard, which stays at {@code eventTimeMs} while producers
@@ -77,7 +83,8 @@ public final class ProducerTracker {
     }
 
     static State awaitProducers(Hold hold) {
-      return new State(UNSTARTED, 0, 0, 0, Map.of(), Map.of(MAX_BACKOFF_MS, hold));
+      return new State(
+          UNSTARTED, 0, 0, 0, Map.of(), Map.of(MAX_BACKOFF_MS, hold), /* hasSilentOwner= */ false);
     }
   }
 
@@ -94,6 +101,8 @@ public final class ProducerTracker {
   private long earlierReconnectEndMs;
   private long nowMs;
   private boolean isStarting;
+  private boolean hadSilentOwner;
+  private boolean hasSilentOwner;
 
   /** {@code expectsUnknownProducers} makes it always wait as long for those as for active ones. */
   ProducerTracker(
@@ -108,11 +117,14 @@ public final class ProducerTracker {
     reconnectEndMs = state.reconnectEndMs;
     earlierReconnectEndMs = state.earlierReconnectEndMs;
     isStarting = state.offsetMs == UNSTARTED;
+    hadSilentOwner = state.hasSilentOwner;
   }
 
   /** Ends a block: forgets what has expired, and returns the rest. */
   public State takeSnapshot() {
     isStarting = false;
+    hadSilentOwner = hasSilentOwner;
+    hasSilentOwner = false;
     long availableMs = getAvailableMs();
     clocksById.values().removeIf(clock -> availableMs >= clock.getExpiryMs());
     holdsByEndMs.headMap(availableMs, /* inclusive= */ true).clear();
@@ -122,7 +134,8 @@ public final class ProducerTracker {
         reconnectEndMs,
         earlierReconnectEndMs,
         new LinkedHashMap<>(clocksById),
-        new LinkedHashMap<>(holdsByEndMs));
+        new LinkedHashMap<>(holdsByEndMs),
+        hadSilentOwner);
   }
 
   public void advanceTime(long timeMs) {
@@ -151,13 +164,20 @@ public final class ProducerTracker {
       shortenWaits(stall.resetDelayMs());
     }
     if (stall.delayedProducerIds().contains(IngressStall.UNKNOWN_PRODUCER_ID)) {
+      hasSilentOwner = !ReplayRules.BRIEF_RECONNECT_WAITS.isActive();
       // The holds that have just ended count too, since their deadline may have caused the block.
       addHold(mergeHoldsAfter(Long.MIN_VALUE), MAX_BACKOFF_MS);
     }
     stall
         .delayedProducerIds()
         .forEach(id -> waitForProducer(id, hold, ProducerClock.MAX_BATCH_INTERVAL_MS));
-    stall.refusedProducerIds().forEach(id -> waitForProducer(id, hold, MAX_BACKOFF_MS));
+    for (long id : stall.refusedProducerIds()) {
+      if (id == IngressStall.ACTIVE_PRODUCERS_ID && stall.hasRefusedActiveProducers()) {
+        waitForActiveProducers(hold, MAX_BACKOFF_MS);
+      } else {
+        waitForProducer(id, hold, MAX_BACKOFF_MS);
+      }
+    }
   }
 
   /**
@@ -176,7 +196,7 @@ public final class ProducerTracker {
       return false;
     }
     if (previous.findRecovery(availableMs) != null) {
-      Hold hold = previous.getHold(settings, availableMs);
+      Hold hold = previous.getHold(settings, availableMs, nowMs);
       addHold(hold, Math.min(MAX_PARTITION_SPREAD_MS, nowMs - hold.sendTimeMs()));
     }
     clocksById.put(producerId, previous.addBatch(batch, settings));
@@ -187,7 +207,7 @@ public final class ProducerTracker {
     long availableMs = getAvailableMs();
     Hold merged = mergeHoldsAfter(availableMs);
     for (ProducerClock clock : clocksById.values()) {
-      merged = merged.mergeHold(clock.getHold(settings, availableMs));
+      merged = merged.mergeHold(clock.getHold(settings, availableMs, nowMs));
     }
     return merged;
   }
@@ -229,22 +249,34 @@ public final class ProducerTracker {
     return toTaskTimeMs(activeEndMs > availableMs ? Math.min(deadlineMs, activeEndMs) : deadlineMs);
   }
 
+  /** Also covers when a producer with a small lag stops holding {@code partitionTimeMs} back. */
+  long getUpdateTimeMs(long partitionTimeMs) {
+    long releaseTimeMs = partitionTimeMs + ProducerClock.MAX_CURRENT_LAG_MS;
+    return nowMs < releaseTimeMs && getHold().eventTimeMs() < partitionTimeMs
+        ? Math.min(releaseTimeMs, getUpdateTimeMs())
+        : getUpdateTimeMs();
+  }
+
   /** Clients and TCP double their backoffs, so the next attempt follows within twice the pause. */
   private void waitAfterPause(IngressStall stall, Hold hold) {
-    long availableMs = getAvailableMs();
     long backoffMs =
         stall.durationMs() == 0
             ? 0
             : Math.min(2 * (nowMs - stall.startTimeMs()), RECONNECT_TIMEOUT_MS);
+    waitForActiveProducers(hold, ProducerClock.MAX_BATCH_INTERVAL_MS + backoffMs);
+    addHold(hold, mayHaveUnknownProducer() ? backoffMs : Math.min(backoffMs, MAX_BACKOFF_MS));
+  }
+
+  private void waitForActiveProducers(Hold hold, long timeoutMs) {
+    long availableMs = getAvailableMs();
     long maxSilenceMs = Math.max(settings.idleTimeout().toMillis(), MAX_BACKOFF_MS);
-    long endMs = availableMs + ProducerClock.MAX_BATCH_INTERVAL_MS + backoffMs;
+    long endMs = availableMs + timeoutMs;
     // Pauses can recur for as long as an overload lasts, so they wait for no idle producer.
     clocksById.replaceAll(
         (_, clock) ->
             availableMs < Math.min(clock.getActiveEndMs(), clock.lastBatchMs() + maxSilenceMs)
                 ? clock.startRecovery(hold.sendTimeMs(), endMs, availableMs)
                 : clock);
-    addHold(hold, mayHaveUnknownProducer() ? backoffMs : Math.min(backoffMs, MAX_BACKOFF_MS));
   }
 
   /** All waits start again, since their producers may have reached only the previous owner. */
@@ -260,6 +292,10 @@ public final class ProducerTracker {
                     stallHold.sendTimeMs(), availableMs + RECONNECT_TIMEOUT_MS, availableMs)
                 : clock);
     addHold(hold, mayHaveUnknownProducer() ? RECONNECT_TIMEOUT_MS : MAX_BACKOFF_MS);
+    if (hadSilentOwner) {
+      // This owner may not know the silent one, and so cannot watch it.
+      addHold(hold, earlierReconnectEndMs - availableMs);
+    }
     if (listRecoveries().isEmpty()) {
       // No producer's return will show that the clients have given up on the previous owner.
       addHold(
@@ -327,6 +363,7 @@ public final class ProducerTracker {
     ProducerClock clock = evicted.getValue();
     clocksById.remove(evicted.getKey());
     overflowEndMs = Math.max(overflowEndMs, clock.getRecencyEndMs());
-    addHold(clock.getHold(settings, getAvailableMs()), clock.getWaitEndMs() - getAvailableMs());
+    addHold(
+        clock.getHold(settings, getAvailableMs(), nowMs), clock.getWaitEndMs() - getAvailableMs());
   }
 }

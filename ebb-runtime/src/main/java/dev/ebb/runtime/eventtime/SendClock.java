@@ -3,6 +3,10 @@ package dev.ebb.runtime.eventtime;
 import static dev.ebb.runtime.eventtime.ProducerClock.MAX_BATCH_INTERVAL_MS;
 import static dev.ebb.runtime.eventtime.ProducerClock.MAX_CURRENT_LAG_MS;
 
+import dev.ebb.api.compat.ReplayRules;
+import dev.ebb.api.compat.Revision;
+import dev.ebb.api.compat.Since;
+
 /**
  * Estimates when one producer would have sent its next record without stalls. A blocked client
  * stamps its records late, so its timestamps hide that part of its backlog. All times are task
@@ -22,8 +26,12 @@ record SendClock(
     long hiddenLagMs,
     long lagMs,
     long stallStartMs,
-    long stallEndMs) {
-  /** A producer that nothing holds back is assumed to gain at least a second in this many. */
+    long stallEndMs,
+    @Since(Revision.V5) SlowBacklog backlog) {
+  /**
+   * A producer that nothing holds back gains a second in this many, unless {@link SlowBacklog}
+   * finds it slower.
+   */
   private static final long CATCH_UP_DIVISOR = 4;
 
   /**
@@ -36,19 +44,25 @@ record SendClock(
   static SendClock create(BatchSender.Producer batch, long sendTimeMs, long nowMs) {
     boolean isClockReading = batch.timestampMs() >= sendTimeMs - MAX_BATCH_INTERVAL_MS;
     long startMs = isClockReading ? Math.min(sendTimeMs, batch.timestampMs()) : sendTimeMs;
-    return new SendClock(startMs, startMs, MAX_BATCH_INTERVAL_MS, 0, 0, startMs, nowMs)
+    return new SendClock(
+            startMs, startMs, MAX_BATCH_INTERVAL_MS, 0, 0, startMs, nowMs, SlowBacklog.NONE)
         .addBatch(batch, isClockReading, nowMs);
   }
 
   /** Returns the send time as of the last batch. */
   long getSendTimeMs() {
-    return arrivalTimeMs - lagMs;
+    return Math.min(
+        arrivalTimeMs - lagMs,
+        backlog.lagMs() > 0 ? timestampMs - backlog.lagMs() : Long.MAX_VALUE);
   }
 
   /** Returns the lag at {@code nowMs} of a producer that has sent no further batch. */
   long getLagMs(long nowMs) {
     long silenceMs = Math.max(0, nowMs - Math.max(arrivalTimeMs, stallEndMs));
-    return Math.max(0, lagMs - estimateGainMs(silenceMs, silenceMs));
+    long slowLagMs = backlog.getLagMs(silenceMs);
+    return Math.max(
+        lagMs - estimateGainMs(silenceMs, silenceMs),
+        slowLagMs > 0 ? slowLagMs + arrivalTimeMs - timestampMs : 0);
   }
 
   SendClock addStall(long startMs, long endMs) {
@@ -59,7 +73,8 @@ record SendClock(
         hiddenLagMs,
         lagMs,
         stallEndMs > timestampMs ? Math.min(stallStartMs, startMs) : startMs,
-        Math.max(stallEndMs, endMs));
+        Math.max(stallEndMs, endMs),
+        backlog);
   }
 
   SendClock addBatch(BatchSender.Producer batch, long nowMs) {
@@ -88,9 +103,12 @@ record SendClock(
       // A client with a full buffer blocks briefly and often, which leaves no gap to measure. So
       // its send time stands still until that buffer is empty.
       long maxLagMs = Math.max(lagMs + stalledMs, delayMs + MAX_SUSPECTED_LAG_MS);
-      long stoppedLagMs = nowMs - getSendTimeMs() - estimateGainMs(0, pauseMs);
+      long stoppedLagMs = nowMs - (arrivalTimeMs - lagMs) - estimateGainMs(0, pauseMs);
       newLagMs = Math.max(newLagMs, Math.min(stoppedLagMs, maxLagMs));
     }
+    var interval =
+        new SlowBacklog.Interval(
+            timestampMs, newTimestampMs, blockedMs, pauseMs, batch.recordCount());
     return new SendClock(
         nowMs,
         newTimestampMs,
@@ -98,14 +116,17 @@ record SendClock(
         newHiddenLagMs,
         newLagMs,
         stallStartMs,
-        Math.min(stallEndMs, nowMs));
+        Math.min(stallEndMs, nowMs),
+        ReplayRules.ASSUMED_CATCH_UP_RATE.isActive()
+            ? backlog
+            : backlog.addInterval(interval, newHiddenLagMs));
   }
 
   /**
    * Returns by how much a producer has caught up in {@code durationMs} without being blocked. The
    * longer the {@code pauseMs} within that, the less likely is a backlog.
    */
-  private static long estimateGainMs(long durationMs, long pauseMs) {
+  static long estimateGainMs(long durationMs, long pauseMs) {
     long pauseGainMs = (long) ((double) pauseMs * (double) pauseMs / MAX_BATCH_INTERVAL_MS);
     return Math.max(Math.ceilDiv(durationMs, CATCH_UP_DIVISOR), pauseGainMs);
   }

@@ -163,8 +163,11 @@ public final class SendTimeTracker {
       return ProducerTracker.RECONNECT_TIMEOUT_MS;
     }
     boolean isMigration = stall.durationMs() == 0;
-    return isMigration
-        ? ProducerClock.MAX_BATCH_INTERVAL_MS
-        : Math.min(2 * stall.durationMs(), ProducerTracker.RECONNECT_TIMEOUT_MS);
+    long backoffMs =
+        isMigration
+            ? ProducerClock.MAX_BATCH_INTERVAL_MS
+            : Math.min(2 * stall.durationMs(), ProducerTracker.RECONNECT_TIMEOUT_MS);
+    return Math.max(
+        backoffMs, stall.hasRefusedActiveProducers() ? ProducerTracker.MAX_BACKOFF_MS : 0);
   }
 }

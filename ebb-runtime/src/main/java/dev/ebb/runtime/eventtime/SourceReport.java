@@ -1,7 +1,9 @@
 package dev.ebb.runtime.eventtime;
 
+import dev.ebb.api.Message;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
+import java.util.List;
 
 /**
  * What a connector states about one source, such as a Kafka partition, with each of its batches.
@@ -33,5 +35,15 @@ public record SourceReport(
 
   public static SourceReport createRetirement(long id) {
     return new SourceReport(id, "", 0, 0, 0, 0, /* isRetired= */ true);
+  }
+
+  @Override
+  public SourceReport describePart(List<Message> messages) {
+    long timestampMs = 0;
+    for (Message message : messages) {
+      timestampMs = Math.max(timestampMs, message.timestampMs());
+    }
+    return new SourceReport(
+        id, name, partition, caughtUpTimeMs, lagRecords, timestampMs, isRetired);
   }
 }

@@ -29,6 +29,18 @@ public record TimeJump(
         backlogTimeMs + periodMs + EventClock.getMaxDriftMs(periodMs));
   }
 
+  /**
+   * Prolongs the period for a backlog that has been silent at {@code backlogTimeMs} since {@code
+   * lastBatchMs}. Once that is a pause, it need only resume within the idle timeout.
+   */
+  TimeJump extendPeriod(long backlogTimeMs, long lastBatchMs, long idleTimeoutMs, long nowMs) {
+    long pauseStartMs = lastBatchMs + Math.min(ProducerClock.MAX_BATCH_INTERVAL_MS, idleTimeoutMs);
+    return nowMs < pauseStartMs
+        ? new TimeJump(
+            eventTimeMs, arrivalTimeMs, pauseStartMs, requiredTimeMs + (pauseStartMs - checkTimeMs))
+        : new TimeJump(eventTimeMs, arrivalTimeMs, lastBatchMs + idleTimeoutMs, backlogTimeMs);
+  }
+
   TimeJump addEventTime(long timeMs) {
     return new TimeJump(Math.max(eventTimeMs, timeMs), arrivalTimeMs, checkTimeMs, requiredTimeMs);
   }

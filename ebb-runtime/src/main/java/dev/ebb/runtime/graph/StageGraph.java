@@ -23,6 +23,7 @@ public final class StageGraph {
   private final List<Edge> edges = new ArrayList<>();
   private final List<Chain> chains;
   private final TablePaths tablePaths;
+  private final EventTimePaths eventTimePaths;
   private final int[] chainIndexByStage;
   private final BitSet eventTimeReaders;
   private final BitSet watermarkReaders;
@@ -63,6 +64,7 @@ public final class StageGraph {
     addBroadcastEdges();
     chains = numberChains(groups, known);
     tablePaths = new TablePaths(this);
+    eventTimePaths = new EventTimePaths(this);
   }
 
   /** Returns whether the stages may run ahead without effect, to start their remote reads. */
@@ -85,6 +87,10 @@ public final class StageGraph {
 
   public TablePaths getTablePaths() {
     return tablePaths;
+  }
+
+  public EventTimePaths getEventTimePaths() {
+    return eventTimePaths;
   }
 
   public List<Edge> getEdges() {

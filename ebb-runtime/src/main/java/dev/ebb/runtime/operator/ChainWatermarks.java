@@ -1,6 +1,7 @@
 package dev.ebb.runtime.operator;
 
 import dev.ebb.api.compat.ReplayRules;
+import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.control.TaskProgress;
 import dev.ebb.runtime.eventtime.IngressStall;
 import dev.ebb.runtime.eventtime.compat.Stall;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** The watermarks of one task's stages, and what they exchange with other tasks. */
 final class ChainWatermarks {
   private final ChainContext chain;
+  private final Revision revision;
   private final boolean usesHandoffs;
   private final List<StageWatermark> stages = new ArrayList<>();
   private final List<StageWatermark> joins;
@@ -25,6 +27,7 @@ final class ChainWatermarks {
   /** Sets the watermark of each of {@code operators}, by the rules of the current block. */
   ChainWatermarks(ChainContext chain, Operator[] operators) {
     this.chain = chain;
+    revision = chain.revision;
     usesHandoffs = chain.follows(ReplayRules.WATERMARK_HANDOFFS);
     StageGraph graph = chain.topology.graph();
     var timerOperators = new ArrayList<Operator>();
@@ -58,7 +61,9 @@ final class ChainWatermarks {
   }
 
   boolean matchesReplayRules() {
-    return usesHandoffs == chain.follows(ReplayRules.WATERMARK_HANDOFFS);
+    return usesHandoffs
+        ? chain.follows(ReplayRules.WATERMARK_HANDOFFS)
+        : revision == chain.revision;
   }
 
   boolean isEmpty() {

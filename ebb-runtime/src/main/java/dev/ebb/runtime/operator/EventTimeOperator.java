@@ -38,11 +38,11 @@ final class EventTimeOperator extends Operator {
     if (watermark != null
         && !chain.isSpeculative
         && (timeMs - chain.timeMs <= maxSkewMs || chain.follows(ReplayRules.UNLIMITED_SKEW))) {
-      timeMs = Math.min(timeMs, chain.timeMs);
       times.addTime(
           timeMs,
+          chain.timeMs,
           chain.sender instanceof SourceReport source
-              && timeMs - source.maxTimestampMs() > maxSkewMs);
+              && Math.min(timeMs, chain.timeMs) - source.maxTimestampMs() > maxSkewMs);
     }
     emit(record);
   }

@@ -6,14 +6,12 @@ import dev.ebb.runtime.graph.Edge;
 import dev.ebb.runtime.graph.StageGraph;
 import dev.ebb.runtime.watermark.LinkWatermark;
 import dev.ebb.runtime.watermark.Watermark;
-import dev.ebb.runtime.watermark.WatermarkPaths;
 import dev.ebb.runtime.watermark.WatermarkRange;
 import dev.ebb.runtime.watermark.WatermarkReport;
 import dev.ebb.runtime.watermark.WindowLag;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.LongUnaryOperator;
 
 /**
@@ -48,7 +46,7 @@ sealed class StageWatermark permits ReplayedStageWatermark {
     this.operator = operator;
     this.outgoingEdges = outgoingEdges;
     linkIndexes = outgoingEdges.stream().mapToInt(chain.topology::getLinkIndex).toArray();
-    windowLag = WindowLag.createFunction(operator.stage, chain.topology.graph());
+    windowLag = WindowLag.createFunction(operator.stage, chain.topology.graph(), chain.revision);
     source = createSource(chain, operator, earlierTimerOperators);
     readerIndexes =
         source instanceof EventTimeSource
@@ -153,11 +151,10 @@ sealed class StageWatermark permits ReplayedStageWatermark {
   }
 
   private static List<Integer> listReaders(Stage stage, StageGraph graph) {
-    List<Set<Integer>> originsByStage = WatermarkPaths.listOrigins(graph);
     return graph.getStages().stream()
         .filter(Stage::usesEventTime)
+        .filter(reader -> graph.getEventTimePaths().getOrigins(reader).contains(stage.index()))
         .map(Stage::index)
-        .filter(index -> originsByStage.get(index).contains(stage.index()))
         .toList();
   }
 }

@@ -1,23 +1,26 @@
 package dev.ebb.runtime.operator;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.ebb.api.Stage;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.runtime.graph.Edge;
-import dev.ebb.runtime.graph.StageGraph;
 import dev.ebb.runtime.keyed.TaskValue;
+import dev.ebb.runtime.operator.WatermarkInputs.Link;
 import dev.ebb.runtime.watermark.LinkWatermark;
 import dev.ebb.runtime.watermark.MergedWatermark;
 import dev.ebb.runtime.watermark.OldShardWatermarks;
 import dev.ebb.runtime.watermark.Watermark;
-import dev.ebb.runtime.watermark.WatermarkPaths;
 import dev.ebb.runtime.watermark.WatermarkRange;
 import dev.ebb.runtime.watermark.compat.LegacyWatermarkMerger;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** A stage's watermark over all tasks that send to it. */
 final class WatermarkMerger implements WatermarkSource {
@@ -38,15 +41,11 @@ final class WatermarkMerger implements WatermarkSource {
       var merged = new MergedWatermark(Watermark.INITIAL.withTime(timeMs), 0);
       return new Progress(Map.of(), merged, 0, inherited);
     }
-  }
 
-  /**
-   * An incoming edge that crosses tasks.
-   *
-   * @param hasSiblings whether its senders all read the same partitions, so that their watermarks
-   *     differ only while some are behind
-   */
-  private record Link(int index, boolean hasSiblings) {}
+    List<WatermarkRange> getRanges(Link link) {
+      return rangesByLink.getOrDefault(link.index(), List.of(UNREPORTED));
+    }
+  }
 
   static final String TABLE_PREFIX = LegacyWatermarkMerger.TABLE_PREFIX;
 
@@ -58,14 +57,14 @@ final class WatermarkMerger implements WatermarkSource {
 
   private final ChainContext chain;
   private final List<Operator> earlierTimerOperators;
-  private final List<Link> links = new ArrayList<>();
-  private final MergedWatermark.Limits limits;
+  private final WatermarkInputs edges;
   private final TaskValue<Progress> progress;
   private final Map<Integer, List<WatermarkRange>> offeredByLink = new HashMap<>();
 
   /** They are not stored, since the task's earlier stages publish them before each update. */
   private final Map<Integer, WatermarkRange> localRangesByEdge = new HashMap<>();
 
+  private final Set<Integer> delayedLocalEdgeIds = new HashSet<>();
   private WatermarkRange allInputs = UNREPORTED;
   private boolean hasNewLocalRange;
   private long mergeTimeMs = Long.MIN_VALUE;
@@ -73,16 +72,7 @@ final class WatermarkMerger implements WatermarkSource {
   WatermarkMerger(ChainContext chain, Stage stage, List<Operator> earlierTimerOperators) {
     this.chain = chain;
     this.earlierTimerOperators = earlierTimerOperators;
-    StageGraph graph = chain.topology.graph();
-    BitSet siblingStages = WatermarkPaths.findStagesAfterHandoff(graph);
-    for (Edge edge : WatermarkPaths.listIncomingEdges(stage, graph)) {
-      if (graph.crossesTasks(edge)) {
-        links.add(
-            new Link(
-                chain.topology.getLinkIndex(edge), siblingStages.get(edge.upstream().index())));
-      }
-    }
-    limits = MergedWatermark.Limits.of(graph.getStages());
+    edges = new WatermarkInputs(chain, stage);
     progress =
         new TaskValue<>(
             chain.state,
@@ -117,6 +107,9 @@ final class WatermarkMerger implements WatermarkSource {
 
   void offerLocalWatermark(Edge edge, WatermarkRange range) {
     hasNewLocalRange |= !range.equals(localRangesByEdge.put(edge.id(), range));
+    if (edges.isDelayed(edge)) {
+      delayedLocalEdgeIds.add(edge.id());
+    }
   }
 
   /** Notes a watermark, which takes effect at the next update if this stage reads its link. */
@@ -159,35 +152,69 @@ final class WatermarkMerger implements WatermarkSource {
     MergedWatermark merged =
         previous.merged.advanceTo(canInheritTime() ? previous.inherited.latestMs() : 0);
     var rangesByLink = new TreeMap<Integer, List<WatermarkRange>>();
-    var inputs = new ArrayList<>(localRangesByEdge.values());
+    for (Link link : edges.allLinks) {
+      rangesByLink.put(
+          link.index(), offeredByLink.getOrDefault(link.index(), previous.getRanges(link)));
+    }
+    List<Link> links = selectLinks(rangesByLink);
+    long holdMs = edges.minHoldMs;
+    long maxTimeMs = Long.MAX_VALUE;
+    boolean hasActiveLink = false;
     for (Link link : links) {
-      List<WatermarkRange> earlier =
-          previous.rangesByLink.getOrDefault(link.index, List.of(UNREPORTED));
-      List<WatermarkRange> ranges = offeredByLink.getOrDefault(link.index, earlier);
-      rangesByLink.put(link.index, ranges);
-      WatermarkRange all = WatermarkRange.mergeAll(ranges);
-      // A task that was down gets only the latest summary.
-      if (all.hasIdlePeriodSince(WatermarkRange.mergeAll(earlier)) && !merged.isHolding()) {
-        merged = merged.startHold(limits, chain.timeMs);
+      WatermarkRange all = WatermarkRange.mergeAll(requireNonNull(rangesByLink.get(link.index())));
+      if (mustHoldFor(link, WatermarkRange.mergeAll(previous.getRanges(link)), all, merged)) {
+        merged = merged.startHold(link.holdMs(), chain.timeMs);
       }
-      if (!all.hasStarted()) {
-        inputs.add(all.selectEarliest().markAwaited());
-      } else if (link.hasSiblings) {
-        inputs.add(all.selectEarliest());
-      } else {
-        inputs.addAll(ranges);
-        if (mustHoldFor(WatermarkRange.mergeAll(earlier), all, merged)) {
-          merged = merged.startHold(limits, chain.timeMs);
-        }
+      if (!all.isIdle()) {
+        holdMs = hasActiveLink ? Math.max(holdMs, link.holdMs()) : link.holdMs();
+        hasActiveLink = true;
+      }
+      if (link.isDelayed()) {
+        maxTimeMs = Math.min(maxTimeMs, all.earliestMs());
       }
     }
-    merged = merged.mergeRanges(inputs, limits, chain.timeMs);
+    for (int edgeId : delayedLocalEdgeIds) {
+      maxTimeMs = Math.min(maxTimeMs, requireNonNull(localRangesByEdge.get(edgeId)).earliestMs());
+    }
+    List<WatermarkRange> inputs = listInputs(links, rangesByLink);
+    var limits = new MergedWatermark.Limits(holdMs, edges.maxLagMs);
+    merged = merged.mergeRanges(inputs, limits, maxTimeMs, chain.timeMs);
     allInputs = WatermarkRange.mergeAll(inputs);
     return new Progress(
         rangesByLink,
         merged,
         computeReportedTimeMs(previous, merged),
         previous.inherited.removeIfReached(merged.current().timeMs()));
+  }
+
+  /** Returns the stage's own links, and the followed ones that take it furthest beyond those. */
+  private List<Link> selectLinks(Map<Integer, List<WatermarkRange>> rangesByLink) {
+    List<Link> selected = edges.ownLinks;
+    for (List<Link> group : edges.followedGroups) {
+      List<Link> extended = Stream.concat(edges.ownLinks.stream(), group.stream()).toList();
+      if (MergedWatermark.findTargetMs(listInputs(extended, rangesByLink), edges.maxLagMs)
+          > MergedWatermark.findTargetMs(listInputs(selected, rangesByLink), edges.maxLagMs)) {
+        selected = extended;
+      }
+    }
+    return selected;
+  }
+
+  private List<WatermarkRange> listInputs(
+      List<Link> links, Map<Integer, List<WatermarkRange>> rangesByLink) {
+    var inputs = new ArrayList<>(localRangesByEdge.values());
+    for (Link link : links) {
+      List<WatermarkRange> ranges = requireNonNull(rangesByLink.get(link.index()));
+      WatermarkRange all = WatermarkRange.mergeAll(ranges);
+      if (!all.hasStarted()) {
+        inputs.add(all.selectEarliest().markAwaited());
+      } else if (link.hasSiblings()) {
+        inputs.add(all.selectEarliest());
+      } else {
+        inputs.addAll(ranges);
+      }
+    }
+    return inputs;
   }
 
   /** An idle stage is still awaited until it has reached its last watermark. */
@@ -223,12 +250,24 @@ final class WatermarkMerger implements WatermarkSource {
   }
 
   /**
-   * Returns whether the first partition of a topic has just started or resumed. Only a start
-   * extends a hold, or topics that resume in turn would keep all windows open.
+   * Returns whether the first partition of a topic has just started or resumed. A resumption
+   * extends only the hold of a topic with a shorter timeout, or topics that resume in turn would
+   * keep all windows open.
    */
-  private static boolean mustHoldFor(
-      WatermarkRange earlier, WatermarkRange current, MergedWatermark merged) {
-    return !earlier.hasStarted() || (earlier.isIdle() && !current.isIdle() && !merged.isHolding());
+  private boolean mustHoldFor(
+      Link link, WatermarkRange earlier, WatermarkRange current, MergedWatermark merged) {
+    boolean isTopic = current.hasStarted() && !link.hasSiblings();
+    if (isTopic && !earlier.hasStarted()) {
+      return true;
+    }
+    // A task that was down gets only the latest summary.
+    if (!current.hasIdlePeriodSince(earlier)
+        && !(isTopic && earlier.isIdle() && !current.isIdle())) {
+      return false;
+    }
+    long shorterHoldMs = edges.findShorterHoldMs(link);
+    return !merged.isHolding()
+        || (shorterHoldMs > 0 && merged.holdEndMs() - chain.timeMs <= shorterHoldMs);
   }
 
   private static long computeReportedTimeMs(Progress previous, MergedWatermark merged) {

@@ -23,8 +23,12 @@ public record EventTimeCodec<V>(int version, Codec<V> content, Function<Bytes, V
   }
 
   public <N extends Record> EventTimeCodec<N> addVersion(Class<N> type, Function<V, N> upgrade) {
+    return addVersion(Codecs.ofRecord(type), upgrade);
+  }
+
+  public <N> EventTimeCodec<N> addVersion(Codec<N> newContent, Function<V, N> upgrade) {
     return new EventTimeCodec<>(
-        version + 1, Codecs.ofRecord(type), value -> upgrade.apply(decode(new Decoder(value))));
+        version + 1, newContent, value -> upgrade.apply(decode(new Decoder(value))));
   }
 
   @Override

@@ -20,7 +20,7 @@ public record MergedWatermark(
   public static final MergedWatermark INITIAL = new MergedWatermark(Watermark.INITIAL, 0);
 
   /**
-   * The durations that a pipeline's event-time stages allow.
+   * The durations that the stages which track event time allow.
    *
    * @param holdMs the wait for the other inputs when the first resumes after all were idle; the
    *     first partition of a burst would otherwise make the records of the others late
@@ -63,31 +63,45 @@ public record MergedWatermark(
         : create(current.withTime(minTimeMs), holdEndMs, candidateMs, candidateTimeMs);
   }
 
-  /** Returns a state that passes no input for {@link Limits#holdMs}. */
-  public MergedWatermark startHold(Limits limits, long nowMs) {
-    return new MergedWatermark(current, nowMs + limits.holdMs);
+  /** Returns a state that passes no input for at least {@code holdMs}. */
+  public MergedWatermark startHold(long holdMs, long nowMs) {
+    return new MergedWatermark(current, Math.max(holdEndMs, nowMs + holdMs));
+  }
+
+  /** Returns the time that {@code inputs} reach once they have confirmed it and no hold remains. */
+  public static long findTargetMs(List<WatermarkRange> inputs, long maxLagMs) {
+    long latestMs = WatermarkRange.mergeAll(inputs).latestMs();
+    return inputs.stream()
+        .filter(input -> !isSkipped(input, latestMs, maxLagMs))
+        .mapToLong(WatermarkRange::earliestMs)
+        .reduce(latestMs, Math::min);
   }
 
   /** See {@link #mergeRanges}. */
   public MergedWatermark mergeInputs(List<Watermark> inputs, Limits limits, long nowMs) {
-    return mergeRanges(inputs.stream().map(WatermarkRange::of).toList(), limits, nowMs);
+    return mergeRanges(
+        inputs.stream().map(WatermarkRange::of).toList(), limits, Long.MAX_VALUE, nowMs);
   }
 
-  /** Returns the state after {@code inputs}. Repeating the call changes nothing. */
-  public MergedWatermark mergeRanges(List<WatermarkRange> inputs, Limits limits, long nowMs) {
+  /**
+   * Returns the state after {@code inputs}, which does not advance beyond {@code maxTimeMs}.
+   * Repeating the call changes nothing.
+   */
+  public MergedWatermark mergeRanges(
+      List<WatermarkRange> inputs, Limits limits, long maxTimeMs, long nowMs) {
     WatermarkRange all = WatermarkRange.mergeAll(inputs);
     long latestMs = Math.max(current.timeMs(), all.latestMs());
     WatermarkRange awaited = WatermarkRange.EMPTY;
     WatermarkRange skipped = WatermarkRange.EMPTY;
     for (WatermarkRange input : inputs) {
-      if (input.isIdle() || (input.isSkewed() && latestMs - input.latestMs() > limits.maxLagMs)) {
+      if (isSkipped(input, latestMs, limits.maxLagMs)) {
         skipped = skipped.mergeRange(input);
       } else {
         awaited = awaited.mergeRange(input);
       }
     }
     boolean isIdle = awaited.isIdle();
-    long targetMs = Math.min(awaited.earliestMs(), latestMs);
+    long targetMs = Math.min(awaited.earliestMs(), Math.min(latestMs, maxTimeMs));
     // This advance passes no input, so it needs no confirmation.
     var reached =
         new Watermark(
@@ -111,6 +125,10 @@ public record MergedWatermark(
     }
     long adoptedMs = Math.max(reached.timeMs(), Math.min(candidateMs, targetMs));
     return create(reached.withTime(adoptedMs), 0, targetMs, nowMs);
+  }
+
+  private static boolean isSkipped(WatermarkRange input, long latestMs, long maxLagMs) {
+    return input.isIdle() || (input.isSkewed() && latestMs - input.latestMs() > maxLagMs);
   }
 
   private static MergedWatermark create(

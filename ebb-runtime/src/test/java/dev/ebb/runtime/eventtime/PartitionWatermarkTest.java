@@ -1,16 +1,20 @@
 package dev.ebb.runtime.eventtime;
 
+import static dev.ebb.runtime.eventtime.IngressStall.Kind.BACKPRESSURE;
 import static dev.ebb.runtime.eventtime.IngressStall.Kind.DISCONNECTION;
 import static dev.ebb.runtime.eventtime.IngressStall.Kind.PAUSE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ebb.api.EventTimeSettings;
+import dev.ebb.api.compat.ReplayRules;
+import dev.ebb.api.compat.Revision;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class PartitionWatermarkTest {
@@ -159,6 +163,106 @@ class PartitionWatermarkTest {
 
     sendCurrentRecords(IDLE_TIMEOUT_SECONDS, 1);
     assertHeldAt(partition.timeMs);
+  }
+
+  @ParameterizedTest(name = "{0}, lag of {1} ms")
+  @CsvSource({"V5, 3600000", "V5, 900", "V5, 300", "V4, 3600000", "V4, 300"})
+  void waitsForFeedThatSendsRarelyWhenCurrentProducerStarts(Revision revision, long lagMs) {
+    boolean isPassed =
+        revision.call(
+            () -> {
+              for (int count = 0; count < 3; count++) {
+                partition.advanceTime(5000);
+                partition.sendBatch(2, partition.timeMs - lagMs);
+              }
+              sendCurrentRecords(5, 1);
+              return partition.getWatermark().timeMs() > partition.timeMs - lagMs;
+            });
+
+    assertThat(isPassed).isEqualTo(ReplayRules.BRIEF_FEED_HOLDS.isActiveIn(revision));
+  }
+
+  @Test
+  void waitsOnlyBrieflyForFinishedProducerWithSmallLag() {
+    partition.repeatEachSecond(5, () -> partition.sendBatch(2, partition.timeMs - 20));
+    sendCurrentRecords(1, 1);
+    long lastTimeMs = partition.timeMs;
+
+    partition.advanceTime(ProducerClock.MAX_CURRENT_LAG_MS);
+    assertThat(partition.getWatermark().timeMs()).isEqualTo(lastTimeMs);
+  }
+
+  @Test
+  void waitsOnlyBrieflyAfterOneSlowBatch() {
+    sendCurrentRecords(30, 2);
+    partition.advanceTime(1000);
+    partition.sendBatch(2, partition.timeMs - 800);
+
+    sendCurrentRecords(2, 1);
+    assertHeldAt(partition.timeMs);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"V4", "V5"})
+  void waitsForBacklogThatPausesAfterCurrentRecord(Revision revision) {
+    long backlogMs = partition.timeMs - 60 * MINUTE_MS;
+    long watermarkMs =
+        revision.call(
+            () -> {
+              partition.sendBatch(1, backlogMs - MINUTE_MS);
+              partition.sendBatch(1, backlogMs, partition.timeMs);
+              partition.advanceTime(1000 * IDLE_TIMEOUT_SECONDS - 1);
+              return partition.getWatermark().timeMs();
+            });
+    assertThat(watermarkMs)
+        .isEqualTo(
+            ReplayRules.UNPAUSED_BACKLOGS.isActiveIn(revision)
+                ? TestPartition.START_MS
+                : backlogMs);
+
+    partition.advanceTime(1);
+    assertThat(partition.getWatermark().timeMs()).isEqualTo(TestPartition.START_MS);
+  }
+
+  @Test
+  void waitsOneBackoffForActiveProducersAfterMoveToReturnedNode() {
+    sendCurrentRecords(10, 1, 2);
+    long moveTimeMs = partition.timeMs;
+    partition.applyStall(PAUSE, List.of(), List.of(IngressStall.ACTIVE_PRODUCERS_ID));
+
+    sendCurrentRecords(11, 1);
+    assertHeldAt(moveTimeMs);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"V4", "V5"})
+  void endsWaitAfterMoveOnceActiveProducersHaveReturned(Revision revision) {
+    long lagMs =
+        revision.call(
+            () -> {
+              sendCurrentRecords(10, 1, 2);
+              partition.applyStall(PAUSE, List.of(), List.of(IngressStall.ACTIVE_PRODUCERS_ID));
+              sendCurrentRecords(2, 1, 2);
+              return partition.timeMs - partition.getWatermark().timeMs();
+            });
+
+    assertThat(lagMs).isEqualTo(ReplayRules.BRIEF_RECONNECT_WAITS.isActiveIn(revision) ? 2000 : 0);
+  }
+
+  @ParameterizedTest(name = "the first owner is silent: {0}")
+  @ValueSource(booleans = {false, true})
+  void remembersSilentOwnerAtSecondFailover(boolean isSilent) {
+    sendCurrentRecords(5, 1);
+    long stallTimeMs = partition.timeMs;
+    partition.stallFor(DISCONNECTION, 3000);
+    sendCurrentRecords(5, 1);
+    if (isSilent) {
+      partition.applyStall(BACKPRESSURE, List.of(IngressStall.UNKNOWN_PRODUCER_ID), List.of());
+    }
+    partition.stallFor(DISCONNECTION, 3000);
+
+    sendCurrentRecords(60, 1);
+    assertHeldAt(isSilent ? stallTimeMs : partition.timeMs);
   }
 
   @Test

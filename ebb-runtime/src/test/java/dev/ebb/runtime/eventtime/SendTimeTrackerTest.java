@@ -6,18 +6,21 @@ import static dev.ebb.runtime.eventtime.IngressStall.Kind.PAUSE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ebb.api.codec.Codec;
-import dev.ebb.api.codec.Codecs;
+import dev.ebb.api.codec.RevisionCodec;
+import dev.ebb.api.compat.ReplayRules;
+import dev.ebb.api.compat.Revision;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The send time passes no record that a stall has held back, and becomes current afterwards. */
 class SendTimeTrackerTest {
   private static final Codec<SendTimeTracker.State> CODEC =
-      Codecs.ofRecord(SendTimeTracker.State.class);
+      new RevisionCodec<>(SendTimeTracker.State.class, Revision.LATEST);
   private static final long PRODUCER_ID = 1;
   private static final long INTERVAL_MS = 100;
 
@@ -53,19 +56,44 @@ class SendTimeTrackerTest {
     assertThat(getSendTimeMs()).isEqualTo(nowMs);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "The end of a blocked producer's backlog cannot be seen, so its rate is assumed",
-      withExceptions = AssertionError.class)
-  void followsBacklogOfProducerThatCatchesUpSlowly() {
-    sendServerStampedBatches(5000);
-    long startMs = nowMs;
-    delayAnswer(PRODUCER_ID, 60_000);
-    sendBatch(PRODUCER_ID, nowMs, 0);
+  @ParameterizedTest(name = "{0}, at {1}% of its rate")
+  @CsvSource({"V5, 102", "V5, 110", "V5, 120", "V4, 110"})
+  void followsBacklogOfProducerThatCatchesUpSlowly(Revision revision, int percent) {
+    boolean hasPassedBacklog =
+        revision.call(
+            () -> {
+              long startMs = blockProducer(20_000);
+              for (long sentMs = startMs; sentMs < nowMs; sentMs += percent) {
+                if (getSendTimeMs() > sentMs) {
+                  return true;
+                }
+                sendRecords(percent);
+              }
+              return false;
+            });
 
-    // The producer sends 10% faster than its source.
-    sendServerStampedBatches(100_000);
-    assertThat(getSendTimeMs()).isLessThanOrEqualTo(startMs + 110_000);
+    assertThat(hasPassedBacklog).isEqualTo(ReplayRules.ASSUMED_CATCH_UP_RATE.isActiveIn(revision));
+  }
+
+  @Test
+  void releasesMostOfBacklogOnceProducerHasDeliveredItsRecords() {
+    blockProducer(60_000);
+    for (int count = 0; count < 2400; count++) {
+      sendRecords(count < 60 ? 1100 : 100);
+    }
+
+    assertThat(nowMs - getSendTimeMs()).isLessThan(5000);
+  }
+
+  @Test
+  void accumulatesNoLagFromRecurringSlowAnswers() {
+    sendServerStampedBatches(5000);
+    for (int count = 0; count < 100; count++) {
+      delayAnswer(PRODUCER_ID, 400);
+      sendServerStampedBatches(4000);
+    }
+
+    assertThat(nowMs - getSendTimeMs()).isLessThanOrEqualTo(400);
   }
 
   @Test
@@ -228,7 +256,26 @@ class SendTimeTrackerTest {
 
   private void sendBatch(long id, long timestampMs, long activeDurationMs) {
     runBlock(
-        tracker -> tracker.addBatch(new BatchSender.Producer(id, timestampMs, activeDurationMs)));
+        tracker ->
+            tracker.addBatch(
+                new BatchSender.Producer(id, timestampMs, activeDurationMs, /* recordCount= */ 0)));
+  }
+
+  /** Blocks a producer whose source has a record each millisecond, and returns since when. */
+  private long blockProducer(long durationMs) {
+    for (int count = 0; count < 50; count++) {
+      sendRecords((int) INTERVAL_MS);
+    }
+    long startMs = nowMs;
+    delayAnswer(PRODUCER_ID, durationMs);
+    sendBatch(PRODUCER_ID, nowMs, 0);
+    return startMs;
+  }
+
+  private void sendRecords(int recordCount) {
+    nowMs += INTERVAL_MS;
+    runBlock(
+        tracker -> tracker.addBatch(new BatchSender.Producer(PRODUCER_ID, nowMs, 0, recordCount)));
   }
 
   private void delayAnswer(long id, long delayMs) {

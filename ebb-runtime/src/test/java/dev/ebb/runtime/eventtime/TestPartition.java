@@ -2,7 +2,8 @@ package dev.ebb.runtime.eventtime;
 
 import dev.ebb.api.EventTimeSettings;
 import dev.ebb.api.codec.Codec;
-import dev.ebb.api.codec.Codecs;
+import dev.ebb.api.codec.RevisionCodec;
+import dev.ebb.api.compat.Revision;
 import dev.ebb.runtime.watermark.Watermark;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -11,11 +12,13 @@ import org.jspecify.annotations.Nullable;
 final class TestPartition {
   static final long START_MS = 1_800_000_000_000L;
 
-  private static final Codec<PartitionProgress> CODEC = Codecs.ofRecord(PartitionProgress.class);
+  private static final Codec<PartitionProgress> CODEC =
+      new RevisionCodec<>(PartitionProgress.class, Revision.LATEST);
 
   long timeMs = START_MS;
 
   private final EventTimeSettings settings;
+  private List<SourceTable.Entry> sources = List.of();
   private byte[] stored;
   private long updateTimeMs;
 
@@ -38,7 +41,22 @@ final class TestPartition {
   }
 
   void sendBatch(long producerId, long... eventTimesMs) {
-    runBlock(null, new BatchSender.Producer(producerId, timeMs, 0), eventTimesMs);
+    sendStampedBatch(producerId, timeMs, eventTimesMs);
+  }
+
+  void sendStampedBatch(long producerId, long timestampMs, long... eventTimesMs) {
+    runBlock(
+        null,
+        new BatchSender.Producer(producerId, timestampMs, 0, eventTimesMs.length),
+        eventTimesMs);
+  }
+
+  void sendSourceBatch(long caughtUpTimeMs, long maxTimestampMs, long... eventTimesMs) {
+    var report =
+        new SourceReport(
+            -2, "upstream", 0, caughtUpTimeMs, 0, maxTimestampMs, /* isRetired= */ false);
+    sources = List.of(new SourceTable.Entry(report, timeMs, caughtUpTimeMs));
+    runBlock(null, report, eventTimesMs);
   }
 
   /** Lets {@code durationMs} pass, with a block at each time that the partition asks for. */
@@ -71,11 +89,12 @@ final class TestPartition {
         null);
   }
 
+  void applyStall(IngressStall.Kind kind, List<Long> delayedIds, List<Long> refusedIds) {
+    runBlock(new IngressStall(kind, timeMs, timeMs, 0, delayedIds, refusedIds, 0), null);
+  }
+
   void refuseBatch(long producerId) {
-    runBlock(
-        new IngressStall(
-            IngressStall.Kind.BACKPRESSURE, timeMs, timeMs, 0, List.of(), List.of(producerId), 0),
-        null);
+    applyStall(IngressStall.Kind.BACKPRESSURE, List.of(), List.of(producerId));
   }
 
   private void runBlock(
@@ -85,11 +104,11 @@ final class TestPartition {
       partition.applyStall(stall, timeMs);
     }
     var times = new BatchTimes();
-    partition.applyUpdate(new PartitionUpdate(List.of(), null, times, timeMs));
+    partition.applyUpdate(new PartitionUpdate(sources, null, times, timeMs));
     for (long eventTimeMs : eventTimesMs) {
-      times.addTime(eventTimeMs, /* isAheadOfSource= */ false);
+      times.addTime(eventTimeMs, timeMs, /* isAheadOfSource= */ false);
     }
-    partition.applyUpdate(new PartitionUpdate(List.of(), sender, times, timeMs));
+    partition.applyUpdate(new PartitionUpdate(sources, sender, times, timeMs));
     stored = CODEC.toByteArray(partition.takeSnapshot());
     updateTimeMs = partition.getUpdateTimeMs();
   }

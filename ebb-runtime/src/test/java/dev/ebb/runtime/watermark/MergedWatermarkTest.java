@@ -65,7 +65,7 @@ class MergedWatermarkTest {
             .map(WatermarkRange::of)
             .toList();
 
-    merged = merged.mergeRanges(WatermarkRange.mergeByGroup(ranges), LIMITS, 1000);
+    merged = merged.mergeRanges(WatermarkRange.mergeByGroup(ranges), LIMITS, Long.MAX_VALUE, 1000);
 
     assertThat(merged.current().timeMs()).isEqualTo(10 * MAX_LAG_MS);
   }
@@ -79,18 +79,20 @@ class MergedWatermarkTest {
       List<WatermarkRange> inputs =
           Stream.generate(() -> createRandomRange(random, nowMs)).limit(4).toList();
       MergedWatermark grouped =
-          merged.mergeRanges(WatermarkRange.mergeByGroup(inputs), LIMITS, nowMs);
+          merged.mergeRanges(WatermarkRange.mergeByGroup(inputs), LIMITS, Long.MAX_VALUE, nowMs);
       long previousMs = merged.current().timeMs();
 
-      merged = merged.mergeRanges(inputs, LIMITS, nowMs);
+      merged = merged.mergeRanges(inputs, LIMITS, Long.MAX_VALUE, nowMs);
 
-      assertThat(merged).isEqualTo(grouped).isEqualTo(merged.mergeRanges(inputs, LIMITS, nowMs));
+      assertThat(merged)
+          .isEqualTo(grouped)
+          .isEqualTo(merged.mergeRanges(inputs, LIMITS, Long.MAX_VALUE, nowMs));
       assertThat(merged.current().timeMs()).isGreaterThanOrEqualTo(previousMs);
     }
   }
 
   private long mergeAt(long nowMs, WatermarkRange... inputs) {
-    merged = merged.mergeRanges(List.of(inputs), LIMITS, nowMs);
+    merged = merged.mergeRanges(List.of(inputs), LIMITS, Long.MAX_VALUE, nowMs);
     return merged.current().timeMs();
   }
 

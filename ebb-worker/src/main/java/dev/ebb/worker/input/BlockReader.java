@@ -4,6 +4,7 @@ import dev.ebb.api.Message;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.DecodingException;
+import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.runtime.eventtime.BatchSender;
 import dev.ebb.runtime.operator.ChainExecutor;
 import dev.ebb.runtime.operator.RecordPositions;
@@ -138,9 +139,18 @@ public final class BlockReader {
 
   /** A sender's records share no batch with others, so their event times count for that sender. */
   private int offerSenderRecords(BatchSender current, ChainExecutor executor, int maxCount) {
-    executor.offerSender(current);
-    int count = 0;
-    for (; count < maxCount && hasNextMessage(); count++) {
+    int count = Math.min(maxCount, messageCount - nextMessageIndex);
+    // The watermark advances after each part, and must not pass the send times of the next.
+    boolean isPart =
+        count > 0
+            && count < messageCount
+            && executor.tracksProducers()
+            && !ReplayRules.FAST_CLOCKS_AT_TASK_TIME.isActiveIn(executor.getRevision());
+    executor.offerSender(
+        isPart
+            ? current.describePart(messages.subList(nextMessageIndex, nextMessageIndex + count))
+            : current);
+    for (int index = 0; index < count; index++) {
       offerNextMessage(executor);
     }
     sender = hasNextMessage() ? current : null;

@@ -38,7 +38,10 @@ final class StallTracker {
 
   private long failoverTimeMs;
   private long takeoverTimeMs;
-  private boolean hasLongSilence;
+  private boolean hasSilentOwner;
+
+  /** Since when the worker has refused its clients, or 0. */
+  private long disconnectionTimeMs;
 
   /** Until when a producer that no owner has seen may be waiting for a failed one. */
   private long unknownProducerEndMs;
@@ -53,17 +56,15 @@ final class StallTracker {
    * owner knows who waits for it, until their request timeouts.
    */
   void recordSilentOwners() {
-    long silenceMs = updateTimeMs - takeoverTimeMs;
-    boolean hadLongSilence = hasLongSilence;
-    // The failover's own wait covers one backoff, and its end causes a block.
-    hasLongSilence = isAwaitingSilentOwner() && silenceMs >= ProducerTracker.MAX_BACKOFF_MS;
-    if (hasLongSilence || hadLongSilence) {
-      // TCP doubles its backoff, so a client can need as long again to learn of the node's return.
-      long waitMs =
-          Math.min(
-              2 * silenceMs - ProducerTracker.MAX_BACKOFF_MS,
-              ProducerTracker.MAX_REQUEST_TIMEOUT_MS);
-      unknownProducerEndMs = Math.max(updateTimeMs, takeoverTimeMs + waitMs);
+    boolean hadSilentOwner = hasSilentOwner;
+    hasSilentOwner = isAwaitingSilentOwner();
+    // The first block precedes the probe, so the answer to that does not count as a return.
+    boolean hasSilenceEnded =
+        hadSilentOwner
+            && (previousOwners == null
+                || updateTimeMs - takeoverTimeMs > ProducerTracker.MAX_REQUEST_TIMEOUT_MS);
+    if (hasSilentOwner || hasSilenceEnded) {
+      awaitRetransmissions(takeoverTimeMs, updateTimeMs);
     }
     if (updateTimeMs <= unknownProducerEndMs && !ReplayRules.UNAWAITED_SILENT_OWNERS.isActive()) {
       listProducer(
@@ -119,8 +120,12 @@ final class StallTracker {
     unknownProducerEndMs = wait.endMs();
   }
 
-  /** Replaces {@link #recordStart}, since the previous owner redirects the producers. */
-  void recordMigration(IngressStall handover, long lastBlockTimeMs) {
+  /**
+   * Replaces {@link #recordStart}, since the previous owner redirects the producers.
+   *
+   * @param uptimeMs for how long clients have been able to reach this worker
+   */
+  void recordMigration(IngressStall handover, long lastBlockTimeMs, long uptimeMs) {
     if (lastBlockTimeMs == 0) {
       return;
     }
@@ -128,6 +133,9 @@ final class StallTracker {
     updateTimeMs = Math.max(availableTimeMs, lastBlockTimeMs);
     addStall(handover.kind(), handover.startTimeMs(), handover.endTimeMs(), 0);
     refusedProducerIds.addAll(handover.refusedProducerIds());
+    if (uptimeMs < ProducerTracker.RECONNECT_TIMEOUT_MS) {
+      refusedProducerIds.add(IngressStall.ACTIVE_PRODUCERS_ID);
+    }
   }
 
   void recordAvailability(long timeMs, boolean canAdmitBatch, boolean hasDisconnectedClients) {
@@ -143,6 +151,11 @@ final class StallTracker {
       previousOwners = null;
       resetDelayMs = timeMs - failoverTimeMs;
       addStall(Kind.BACKPRESSURE, timeMs, timeMs, 0);
+    }
+    long outageStartMs = disconnectionTimeMs == 0 ? updateTimeMs : disconnectionTimeMs;
+    disconnectionTimeMs = hasDisconnectedClients ? outageStartMs : 0;
+    if (!hasDisconnectedClients && timeMs - outageStartMs > ProducerTracker.MAX_BACKOFF_MS) {
+      awaitRetransmissions(outageStartMs, timeMs);
     }
     updateTimeMs = timeMs;
     if (canAdmitBatch && !hasDisconnectedClients) {
@@ -203,6 +216,19 @@ final class StallTracker {
     refusedProducerIds.clear();
     delayedProducerIds.clear();
     return stall;
+  }
+
+  /**
+   * TCP doubles its backoff, so a client can need as long again to learn that a node is back. The
+   * last prolongation adds one more backoff.
+   */
+  private void awaitRetransmissions(long silenceStartMs, long silenceEndMs) {
+    long waitMs =
+        Math.min(
+            2 * (silenceEndMs - silenceStartMs) - ProducerTracker.MAX_BACKOFF_MS,
+            ProducerTracker.MAX_REQUEST_TIMEOUT_MS);
+    unknownProducerEndMs =
+        Math.max(unknownProducerEndMs, Math.max(silenceEndMs, silenceStartMs + waitMs));
   }
 
   private boolean isAwaitingSilentOwner() {

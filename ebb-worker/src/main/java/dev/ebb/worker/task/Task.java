@@ -447,7 +447,8 @@ public final class Task implements AdmittingTask {
   }
 
   public void restoreTransientState(TransientState restored) {
-    stalls.recordMigration(restored.stall(), inbox.getBlockTimeMs());
+    stalls.recordMigration(
+        restored.stall(), inbox.getBlockTimeMs(), services.uptimeMs().getAsLong());
     stalls.continueFailoverWait(restored.getFailoverWait());
     long taskTimeMs = inbox.readTimeMs(services.loop().getWallTimeMs());
     callGuard.addRecordsToSkip(restored.recordsToSkip());

@@ -8,6 +8,7 @@ import dev.ebb.worker.topic.BatchDecoder;
 import dev.ebb.worker.trace.Tracer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 
 /**
@@ -15,6 +16,7 @@ import java.util.function.Predicate;
  *
  * @param mayCallServices false in a warm-up
  * @param isIsolated whether the worker refuses all clients
+ * @param uptimeMs the time since the worker joined, or was last isolated or paused
  * @param onChannelReady receives a channel when it gets slices to send
  * @param flushRequester sends a request to its target's owner, or loses it
  * @param mayBeLoadingTable takes the name of a table
@@ -31,6 +33,7 @@ public record TaskServices(
     WorkerMetrics metrics,
     Tracer tracer,
     BooleanSupplier isIsolated,
+    LongSupplier uptimeMs,
     Consumer<Channel> onChannelReady,
     Consumer<FlushRequest> flushRequester,
     Predicate<String> mayBeLoadingTable) {}

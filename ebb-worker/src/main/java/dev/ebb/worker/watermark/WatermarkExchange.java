@@ -8,6 +8,8 @@ import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.Network;
 import dev.ebb.cluster.metadata.Layout;
 import dev.ebb.cluster.metadata.Member;
+import dev.ebb.deploy.PipelineVersions;
+import dev.ebb.runtime.graph.Topology;
 import dev.ebb.runtime.watermark.WatermarkSummary;
 import dev.ebb.worker.task.PublishedWatermarks;
 import dev.ebb.worker.task.Task;
@@ -33,7 +35,7 @@ public final class WatermarkExchange implements AutoCloseable {
   private final EventLoop loop;
   private final Network network;
   private final ControlPlane control;
-  private final Supplier<Layout> layout;
+  private final PipelineVersions versions;
   private final Supplier<List<Task>> allTasks;
   private final Cancellable listener;
   private @Nullable AggregatorClient client;
@@ -47,12 +49,12 @@ public final class WatermarkExchange implements AutoCloseable {
       EventLoop loop,
       Network network,
       ControlPlane control,
-      Supplier<Layout> layout,
+      PipelineVersions versions,
       Supplier<List<Task>> allTasks) {
     this.loop = loop;
     this.network = network;
     this.control = control;
-    this.layout = layout;
+    this.versions = versions;
     this.allTasks = allTasks;
     var aggregator = new WatermarkAggregator(loop, peer -> control.findLiveMember(peer) != null);
     listener = network.listen(WatermarkMessage.PROTOCOL, loop, aggregator);
@@ -106,7 +108,7 @@ public final class WatermarkExchange implements AutoCloseable {
 
   /** Returns the first live owner of a task. A worker without tasks may still be starting. */
   private @Nullable Member findAggregator() {
-    Layout current = layout.get();
+    Layout current = versions.getLayout();
     for (int chain = 0; chain < current.chains().size(); chain++) {
       for (int shard = 0; shard < current.getShardCount(chain); shard++) {
         Route route = control.getRoute(new TaskId(chain, shard));
@@ -139,15 +141,17 @@ public final class WatermarkExchange implements AutoCloseable {
 
   private void distributeSummary(WatermarkMessage.Summary received) {
     summary = received;
+    Layout layout = versions.getLayout();
+    Topology topology = versions.findTopology(layout.version(), /* coreIndex= */ 0);
     Set<TaskId> laggingTargets = Set.copyOf(received.laggingTargets());
     var latestByChain = new HashMap<Integer, WatermarkSummary>();
     for (Task task : tasks) {
       TaskId id = task.getId();
       WatermarkSummary valid =
           laggingTargets.contains(id)
-              ? received.delivered().selectLinksTo(id.chain(), layout.get())
+              ? received.delivered().selectLinksTo(id.chain(), layout, topology)
               : latestByChain.computeIfAbsent(
-                  id.chain(), chain -> received.latest().selectLinksTo(chain, layout.get()));
+                  id.chain(), chain -> received.latest().selectLinksTo(chain, layout, topology));
       // The blocks of many tasks would delay the records of one wave, so they spread over the
       // ticks.
       long phaseMs =

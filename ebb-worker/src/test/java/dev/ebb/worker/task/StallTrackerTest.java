@@ -8,6 +8,8 @@ import dev.ebb.runtime.eventtime.IngressStall;
 import dev.ebb.runtime.eventtime.IngressStall.Kind;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StallTrackerTest {
   private record FixedOwners(boolean haveRejoined, boolean isAnySilent) implements PreviousOwners {
@@ -16,6 +18,8 @@ class StallTrackerTest {
       return List.of();
     }
   }
+
+  private static final long LONG_UPTIME_MS = 72_000;
 
   private final StallTracker tracker = new StallTracker();
 
@@ -60,7 +64,7 @@ class StallTrackerTest {
     tracker.recordDelay(9, 59_600, 60_000);
     var next = new StallTracker();
 
-    next.recordMigration(tracker.createHandover(1000), /* lastBlockTimeMs= */ 1000);
+    next.recordMigration(tracker.createHandover(1000), /* lastBlockTimeMs= */ 1000, LONG_UPTIME_MS);
     next.recordStart(/* lastBlockTimeMs= */ 1000, 60_100);
     recordTick(next, 60_100, /* canAdmitBatch= */ true);
 
@@ -77,7 +81,7 @@ class StallTrackerTest {
         new FixedOwners(/* haveRejoined= */ false, /* isAnySilent= */ true));
     tracker.recordStart(/* lastBlockTimeMs= */ 1000, 9000);
     var next = new StallTracker();
-    next.recordMigration(tracker.createHandover(9000), /* lastBlockTimeMs= */ 9000);
+    next.recordMigration(tracker.createHandover(9000), /* lastBlockTimeMs= */ 9000, LONG_UPTIME_MS);
     next.continueFailoverWait(tracker.describeFailoverWait());
     next.watchPreviousOwners(new FixedOwners(/* haveRejoined= */ false, /* isAnySilent= */ true));
 
@@ -102,6 +106,53 @@ class StallTrackerTest {
             });
 
     assertThat(stall.delayedProducerIds()).isEmpty();
+  }
+
+  @Test
+  void waitsForActiveProducersAfterMoveToNodeThatHasJustReturned() {
+    tracker.recordStart(/* lastBlockTimeMs= */ 0, 1000);
+    var next = new StallTracker();
+
+    next.recordMigration(
+        tracker.createHandover(1000), /* lastBlockTimeMs= */ 1000, LONG_UPTIME_MS - 1);
+
+    assertThat(next.takeStall().refusedProducerIds())
+        .containsExactly(IngressStall.ACTIVE_PRODUCERS_ID);
+  }
+
+  @ParameterizedTest(name = "it was silent: {0}")
+  @ValueSource(booleans = {false, true})
+  void prolongsWaitWhenOwnerReturnsSoonAfterFailover(boolean wasSilent) {
+    tracker.watchPreviousOwners(new FixedOwners(/* haveRejoined= */ false, wasSilent));
+    tracker.recordStart(/* lastBlockTimeMs= */ 1000, 4000);
+    assertThat(prolongsWaitAt(4000)).isEqualTo(wasSilent);
+
+    tracker.watchPreviousOwners(
+        new FixedOwners(/* haveRejoined= */ true, /* isAnySilent= */ false));
+    assertThat(prolongsWaitAt(14_000)).isEqualTo(wasSilent);
+    assertThat(prolongsWaitAt(14_100)).isFalse();
+  }
+
+  @ParameterizedTest(name = "the worker was isolated: {0}")
+  @ValueSource(booleans = {false, true})
+  void waitsAsLongAgainAfterOutageWithoutFailover(boolean isIsolated) {
+    tracker.recordStart(/* lastBlockTimeMs= */ 0, 1000);
+    for (long timeMs = 1100; isIsolated && timeMs < 26_000; timeMs += 100) {
+      tracker.recordAvailability(
+          timeMs, /* canAdmitBatch= */ true, /* hasDisconnectedClients= */ true);
+    }
+
+    assertThat(prolongsWaitAt(26_000)).isTrue();
+    tracker.recordIdleTime(39_000);
+    assertThat(prolongsWaitAt(39_000)).isTrue();
+    assertThat(prolongsWaitAt(39_100)).isFalse();
+  }
+
+  private boolean prolongsWaitAt(long timeMs) {
+    recordTick(tracker, timeMs, /* canAdmitBatch= */ true);
+    tracker.recordSilentOwners();
+    IngressStall stall = tracker.takeStall();
+    return stall != null && stall.delayedProducerIds().contains(IngressStall.UNKNOWN_PRODUCER_ID);
   }
 
   private static void recordTick(StallTracker target, long timeMs, boolean canAdmitBatch) {

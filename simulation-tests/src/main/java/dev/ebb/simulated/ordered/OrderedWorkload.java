@@ -9,6 +9,8 @@ import dev.ebb.api.KeyedStream;
 import dev.ebb.api.Message;
 import dev.ebb.api.Pipeline;
 import dev.ebb.api.Stream;
+import dev.ebb.api.Window;
+import dev.ebb.api.WindowResult;
 import dev.ebb.api.Windows;
 import dev.ebb.api.codec.Codecs;
 import java.time.Duration;
@@ -25,6 +27,9 @@ final class OrderedWorkload {
 
   private static final Duration JOIN_INTERVAL = Duration.ofSeconds(2);
   private static final int GROUP_COUNT = 5;
+  private static final Windows.Sliding SLIDING_WINDOWS =
+      new Windows.Sliding(2 * WINDOW_MS, WINDOW_MS / 2);
+  private static final long FAST_CLOCK_LEAD_MS = 40_000;
 
   private final EventTimeSettings settings;
   private final boolean joinsTrackedStreams;
@@ -49,19 +54,19 @@ final class OrderedWorkload {
     var pipeline = new Pipeline();
     Stream<Reading> left = readTopic(pipeline, getTopic(0), onParse);
     Stream<Reading> right = readTopic(pipeline, getTopic(1), onParse);
-    Stream<Reading> trackedLeft = left.trackEventTime("left-time", Reading::eventTimeMs, settings);
+    Stream<Reading> trackedLeft = left.trackEventTime("left-time", this::readDeviceClock, settings);
     Stream<Reading> trackedRight =
-        right.trackEventTime("right-time", Reading::eventTimeMs, settings);
-    trackedLeft
-        .union(trackedRight)
-        .keyBy(OrderedWorkload::getGroup, KeyType.INT)
-        .window(Windows.tumbling(Duration.ofMillis(WINDOW_MS)), Reading::eventTimeMs)
-        .aggregate("sum", Reading::getId, Long::sum, Codecs.LONG)
-        .sinkTo(
-            "windows",
-            sum ->
-                Format.TEXT.toMessage(
-                    describeWindow(sum.window().startMs(), sum.key()) + sum.value()));
+        right.trackEventTime("right-time", this::readDeviceClock, settings);
+    KeyedStream<Integer, WindowResult<Integer, Long>> sums =
+        trackedLeft
+            .union(trackedRight)
+            .keyBy(OrderedWorkload::getGroup, KeyType.INT)
+            .window(Windows.tumbling(Duration.ofMillis(WINDOW_MS)), Reading::eventTimeMs)
+            .aggregate("sum", Reading::getId, Long::sum, Codecs.LONG);
+    sums.sinkTo("windows", OrderedWorkload::formatSum);
+    sums.window(SLIDING_WINDOWS, sum -> sum.window().startMs())
+        .aggregate("moving-sum", WindowResult::value, Long::sum, Codecs.LONG)
+        .sinkTo("sliding-windows", OrderedWorkload::formatSum);
     keyByPair(joinsTrackedStreams ? trackedLeft : left)
         .join(
             "join",
@@ -97,7 +102,13 @@ final class OrderedWorkload {
       operators.addSentReading(reading);
     }
     long startMs = reading.eventTimeMs() - reading.eventTimeMs() % WINDOW_MS;
-    sumsByWindow.merge(describeWindow(startMs, getGroup(reading)), reading.getId(), Long::sum);
+    addToSum(new Window(startMs, startMs + WINDOW_MS), reading);
+    long sizeMs = SLIDING_WINDOWS.sizeMs();
+    for (long firstMs = startMs; firstMs + sizeMs > startMs; firstMs -= SLIDING_WINDOWS.slideMs()) {
+      if (firstMs + sizeMs <= endTimeMs) {
+        addToSum(new Window(firstMs, firstMs + sizeMs), reading);
+      }
+    }
     if (reading.feed() % 2 == 0) {
       expectedOutputs.add(describePair(reading));
       expectedOutputs.add(describeLookup(reading, /* isFound= */ true));
@@ -135,6 +146,16 @@ final class OrderedWorkload {
     return expectedOutputs;
   }
 
+  /** With every second disorder, a few readings show the watermark a clock that is ahead. */
+  private long readDeviceClock(Reading reading) {
+    boolean isFast = settings.maxDisorder().toSeconds() % 2 == 0 && reading.getId() % 11 == 0;
+    return reading.eventTimeMs() + (isFast ? FAST_CLOCK_LEAD_MS : 0);
+  }
+
+  private void addToSum(Window window, Reading reading) {
+    sumsByWindow.merge(describeWindow(window, getGroup(reading)), reading.getId(), Long::sum);
+  }
+
   private static Stream<Reading> readTopic(Pipeline pipeline, String topic, Runnable onParse) {
     return pipeline
         .readFrom(topic)
@@ -155,8 +176,12 @@ final class OrderedWorkload {
     return reading.feed() % GROUP_COUNT;
   }
 
-  private static String describeWindow(long startMs, int group) {
-    return "window " + startMs + " of group " + group + ": ";
+  private static Message formatSum(WindowResult<Integer, Long> sum) {
+    return Format.TEXT.toMessage(describeWindow(sum.window(), sum.key()) + sum.value());
+  }
+
+  private static String describeWindow(Window window, int group) {
+    return window + " of group " + group + ": ";
   }
 
   private static String describePair(Reading reading) {

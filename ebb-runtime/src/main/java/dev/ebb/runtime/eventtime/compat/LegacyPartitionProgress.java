@@ -92,7 +92,8 @@ public record LegacyPartitionProgress(
         merged.upgrade(),
         /* skippedSinceMs= */ merged.current().isIdle() ? idleTimer.lastStepTimeMs() : 0,
         /* resumedMs= */ 0,
-        clock.clock().hasRecords() || !clocksBySource.isEmpty() || merged.current().isIdle());
+        clock.clock().hasRecords() || !clocksBySource.isEmpty() || merged.current().isIdle(),
+        /* leadsBySender= */ Map.of());
   }
 
   public LegacyPartitionProgress applyStall(Stall stall, EventTimeSettings settings, long nowMs) {

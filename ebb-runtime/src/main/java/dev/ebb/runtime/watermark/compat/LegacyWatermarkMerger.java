@@ -96,7 +96,7 @@ public final class LegacyWatermarkMerger {
               firstIndex + senderCount,
               WatermarkPaths.findStagesAfterHandoff(graph).get(upstream),
               WindowLag.findTrailingStages(graph).get(upstream),
-              WatermarkPaths.listOrigins(graph).get(upstream)));
+              graph.getEventTimePaths().getOrigins(edge.upstream())));
     }
     inputCount = senders.getLast().endIndex;
     sourceChains =

@@ -1,0 +1,102 @@
+package dev.ebb.runtime.operator;
+
+import dev.ebb.api.Stage;
+import dev.ebb.api.compat.ReplayRules;
+import dev.ebb.runtime.graph.Edge;
+import dev.ebb.runtime.graph.EventTimePaths;
+import dev.ebb.runtime.graph.StageGraph;
+import dev.ebb.runtime.watermark.MergedWatermark.Limits;
+import dev.ebb.runtime.watermark.WatermarkPaths;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The edges whose watermarks one stage merges, and how long it waits for each. */
+final class WatermarkInputs {
+  /**
+   * An edge that crosses tasks.
+   *
+   * @param hasSiblings whether its senders all read the same partitions, so that their watermarks
+   *     differ only while some are behind
+   * @param holdMs the wait for the other senders when the first resumes
+   */
+  record Link(int index, boolean hasSiblings, boolean isDelayed, long holdMs) {}
+
+  final List<Link> ownLinks;
+
+  /** See {@link EventTimePaths#getFollowedEdges}. */
+  final List<List<Link>> followedGroups;
+
+  /** The own and the followed links. */
+  final List<Link> allLinks;
+
+  /** The wait when an input resumes that has already waited for its own partitions. */
+  final long minHoldMs;
+
+  final long maxLagMs;
+
+  private final ChainContext chain;
+  private final StageGraph graph;
+  private final BitSet siblingStages;
+
+  WatermarkInputs(ChainContext chain, Stage stage) {
+    this.chain = chain;
+    graph = chain.topology.graph();
+    siblingStages = WatermarkPaths.findStagesAfterHandoff(graph);
+    EventTimePaths paths = graph.getEventTimePaths();
+    List<List<Edge>> followedEdges =
+        chain.follows(ReplayRules.SKIPPED_IDLE_STAGES) ? List.of() : paths.getFollowedEdges(stage);
+    var origins = new ArrayList<>(paths.getOrigins(stage));
+    minHoldMs =
+        origins.stream().mapToLong(each -> findLimits(List.of(each)).holdMs()).min().orElse(0);
+    followedEdges.stream()
+        .flatMap(List::stream)
+        .forEach(edge -> origins.addAll(paths.getOrigins(edge.upstream())));
+    maxLagMs = findLimits(origins).maxLagMs();
+    ownLinks = createLinks(WatermarkPaths.listIncomingEdges(stage, graph));
+    followedGroups = followedEdges.stream().map(this::createLinks).toList();
+    allLinks =
+        Stream.concat(ownLinks.stream(), followedGroups.stream().flatMap(List::stream))
+            .distinct()
+            .toList();
+  }
+
+  /** Returns whether the stage must not pass the watermark of {@code edge}, even if it is idle. */
+  boolean isDelayed(Edge edge) {
+    return graph.carriesEventTime(edge)
+        && graph.getEventTimePaths().isDelayed(edge.upstream())
+        && !chain.follows(ReplayRules.SKIPPED_IDLE_STAGES);
+  }
+
+  /** Returns the longest hold that is shorter than that of {@code link}, or 0. */
+  long findShorterHoldMs(Link link) {
+    return allLinks.stream()
+        .mapToLong(Link::holdMs)
+        .filter(holdMs -> holdMs < link.holdMs)
+        .reduce(0, Math::max);
+  }
+
+  private List<Link> createLinks(List<Edge> edges) {
+    return edges.stream().filter(graph::crossesTasks).map(this::createLink).toList();
+  }
+
+  private Link createLink(Edge edge) {
+    boolean hasSiblings = siblingStages.get(edge.upstream().index());
+    return new Link(
+        chain.topology.getLinkIndex(edge),
+        hasSiblings,
+        isDelayed(edge),
+        hasSiblings
+            ? minHoldMs
+            : findLimits(graph.getEventTimePaths().getOrigins(edge.upstream())).holdMs());
+  }
+
+  private Limits findLimits(Collection<Integer> origins) {
+    return Limits.of(
+        chain.follows(ReplayRules.PIPELINE_WIDE_HOLDS)
+            ? graph.getStages()
+            : origins.stream().map(graph.getStages()::get).toList());
+  }
+}
