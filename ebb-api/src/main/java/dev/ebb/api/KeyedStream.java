@@ -1,7 +1,9 @@
 package dev.ebb.api;
 
 import dev.ebb.api.codec.Codec;
+import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.state.ListState;
+import dev.ebb.api.state.SortedMapState;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -67,7 +69,13 @@ public final class KeyedStream<K, T> extends Stream<T> {
     InvalidPipelineException.requireArgument(name, "joiner", joiner);
     var lefts = new ListState.Descriptor<>(name + ".left", getCodec()).withTtl(within);
     var rights = new ListState.Descriptor<>(name + ".right", right.getCodec()).withTtl(within);
-    return process(name, right, new TwoInputStages.Join<>(lefts, rights, joiner), codec);
+    var failedPairs =
+        new SortedMapState.Descriptor<>(
+            name + ".failed",
+            Codecs.LONG,
+            Pair.createCodec("left", getCodec(), "right", right.getCodec()));
+    return process(
+        name, right, new TwoInputStages.Join<>(lefts, rights, failedPairs, joiner), codec);
   }
 
   /**

@@ -1,9 +1,12 @@
 package dev.ebb.api;
 
 import dev.ebb.api.codec.Codec;
+import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.api.state.ListState;
+import dev.ebb.api.state.SortedMapState;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 
@@ -70,20 +73,54 @@ final class TwoInputStages {
     }
   }
 
-  /** Pairs each record with the other input's records that have not expired. */
+  /**
+   * Pairs each record with the other input's records that have not expired.
+   *
+   * @param failedPairs by the times of their timers. A pair whose joiner fails is tried again by a
+   *     timer, whose dead letter can be replayed after the records have expired.
+   */
   record Join<K, L, R, O>(
-      ListState.Descriptor<L> lefts, ListState.Descriptor<R> rights, BiFunction<L, R, O> joiner)
+      ListState.Descriptor<L> lefts,
+      ListState.Descriptor<R> rights,
+      SortedMapState.Descriptor<Long, Pair<L, R>> failedPairs,
+      BiFunction<L, R, O> joiner)
       implements TwoInputFunction<K, L, R, O> {
     @Override
     public void processLeft(L left, KeyedContext<K, O> context) {
-      context.getState(rights).getAll().forEach(right -> context.emit(joiner.apply(left, right)));
+      context.getState(rights).getAll().forEach(right -> emitPair(left, right, context));
       context.getState(lefts).add(left);
     }
 
     @Override
     public void processRight(R right, KeyedContext<K, O> context) {
-      context.getState(lefts).getAll().forEach(left -> context.emit(joiner.apply(left, right)));
+      context.getState(lefts).getAll().forEach(left -> emitPair(left, right, context));
       context.getState(rights).add(right);
+    }
+
+    @Override
+    public void onTimer(long timeMs, KeyedContext<K, O> context) {
+      SortedMapState<Long, Pair<L, R>> state = context.getState(failedPairs);
+      Pair<L, R> pair = Objects.requireNonNull(state.get(timeMs));
+      context.emit(joiner.apply(pair.first(), pair.second()));
+      state.remove(timeMs);
+    }
+
+    private void emitPair(L left, R right, KeyedContext<K, O> context) {
+      O output;
+      try {
+        output = Objects.requireNonNull(joiner.apply(left, right), "the emitted record is null");
+      } catch (RuntimeException | AssertionError e) {
+        if (ReplayRules.FAILED_JOIN_RECORDS.isActive()) {
+          throw e;
+        }
+        SortedMapState<Long, Pair<L, R>> state = context.getState(failedPairs);
+        long timeMs =
+            Math.max(context.getTimeMs(), Objects.requireNonNullElse(state.getLastKey(), 0L) + 1);
+        state.put(timeMs, new Pair<>(left, right));
+        context.setTimer(timeMs);
+        return;
+      }
+      context.emit(output);
     }
   }
 }

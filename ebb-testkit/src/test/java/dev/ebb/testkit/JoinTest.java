@@ -9,14 +9,18 @@ import dev.ebb.api.Stream;
 import dev.ebb.api.WindowResult;
 import dev.ebb.api.Windows;
 import dev.ebb.api.codec.Codecs;
+import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.TaskId;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
+import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A join keeps a record until its inputs have confirmed the end of the record's interval. */
@@ -136,6 +140,36 @@ class JoinTest {
     }
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"V4", "V5"})
+  void keepsEachFailedPairForItsReplay(Revision revision) {
+    var isBroken = new AtomicBoolean(true);
+    BinaryOperator<String> joiner =
+        (left, right) -> {
+          if (isBroken.get() && !left.equals("b") && right.equals("x")) {
+            throw new IllegalStateException("cannot join " + left + " with " + right);
+          }
+          return left + right;
+        };
+    var cluster = new ManualCluster(1, defineJoin((_, texts) -> texts, joiner));
+    cluster.revision = revision;
+    cluster.sendTexts(LEFT, List.of("a", "b"));
+    cluster.sendTexts(new TaskId(1, 0), List.of("x", "y"));
+    cluster.sendTexts(LEFT, List.of("c"));
+    cluster.advanceTime(PAUSE_MS);
+
+    isBroken.set(false);
+    cluster.replayDeadLetters();
+    cluster.advanceTime(PAUSE_MS);
+
+    assertThat(cluster.getTexts("out"))
+        .containsExactlyInAnyOrderElementsOf(
+            ReplayRules.FAILED_JOIN_RECORDS.isActiveIn(revision)
+                ? List.of("ay", "by", "cy")
+                : List.of("ax", "bx", "cx", "ay", "by", "cy"));
+    assertThat(cluster.listUsedTables()).noneMatch(name -> name.endsWith(".failed"));
+  }
+
   private static Stream<String> trackTimes(
       String topic, Stream<String> texts, Duration idleTimeout) {
     return texts.trackEventTime("time-" + topic, Long::parseLong, Duration.ZERO, idleTimeout);
@@ -146,6 +180,12 @@ class JoinTest {
    */
   private static Consumer<Pipeline> defineJoin(
       BiFunction<String, Stream<String>, Stream<String>> inputStages) {
+    return defineJoin(inputStages, String::concat);
+  }
+
+  private static Consumer<Pipeline> defineJoin(
+      BiFunction<String, Stream<String>, Stream<String>> inputStages,
+      BinaryOperator<String> joiner) {
     return pipeline -> {
       var inputs =
           List.of("left", "right").stream()
@@ -154,7 +194,7 @@ class JoinTest {
               .toList();
       inputs
           .getFirst()
-          .join("pair", inputs.getLast(), WITHIN, String::concat, Codecs.STRING)
+          .join("pair", inputs.getLast(), WITHIN, joiner, Codecs.STRING)
           .sinkTo("out", Format.TEXT::toMessage);
     };
   }

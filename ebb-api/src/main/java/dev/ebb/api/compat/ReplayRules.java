@@ -218,6 +218,11 @@ public enum ReplayRules {
   /** A dead letter without a whole outline is replayed although a nested JSON field is renamed. */
   UNCHECKED_NESTED_RENAMES(Revision.V3),
 
+  /**
+   * A join's record is not stored if its joiner fails, and is the dead letter for all its pairs.
+   */
+  FAILED_JOIN_RECORDS(Revision.V4),
+
   /** A dead letter identifies its target by the stage's name alone. */
   REPLAY_TARGET_BY_NAME(Revision.V2),
 
