@@ -274,7 +274,7 @@ final class FailureDetector implements AutoCloseable {
           @Override
           public void onAnswer(Incarnation responder) {
             if (!responder.equals(incarnation)) {
-              onClose();
+              onClose(/* isHostUnreachable= */ false);
             } else if (!node.isDisconnected) {
               node.probeDeadlineMs = Long.MAX_VALUE;
               node.cancelProbes();
@@ -283,7 +283,7 @@ final class FailureDetector implements AutoCloseable {
           }
 
           @Override
-          public void onClose() {
+          public void onClose(boolean isHostUnreachable) {
             // A later failure may be a connect timeout, which a pause of either node can cause.
             if (loop.getNanoTime() - startNanos < Duration.ofMillis(PROBE_TIMEOUT_MS).toNanos()) {
               fenceNode(incarnation, "its process has ended");

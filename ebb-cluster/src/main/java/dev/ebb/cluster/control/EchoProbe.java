@@ -19,7 +19,7 @@ public final class EchoProbe implements Cancellable {
     void onAnswer(Incarnation responder);
 
     /** Reports that the connection was refused or closed, or has timed out while opening. */
-    default void onClose() {}
+    default void onClose(boolean isHostUnreachable) {}
   }
 
   private final Connection<EchoMessage> connection;
@@ -43,7 +43,7 @@ public final class EchoProbe implements Cancellable {
 
               @Override
               public void onClose(Connection<EchoMessage> source) {
-                listener.onClose();
+                listener.onClose(source.isHostUnreachable());
               }
             });
     sendRequest();

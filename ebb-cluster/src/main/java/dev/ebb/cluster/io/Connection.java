@@ -13,6 +13,11 @@ public interface Connection<M> {
 
   boolean isOpen();
 
+  /** Returns whether the connection has failed to open without a refusal by the peer's host. */
+  default boolean isHostUnreachable() {
+    return false;
+  }
+
   /** Closes the connection. Only the peer's {@link Receiver#onClose} is called. */
   void close();
 }

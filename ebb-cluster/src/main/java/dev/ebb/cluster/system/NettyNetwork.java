@@ -21,6 +21,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -142,7 +143,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
         // Resolving a host name blocks.
         loop.offload(() -> new InetSocketAddress(target.host(), target.port())),
         resolved -> openSocket(resolved, connection),
-        _ -> connection.abort());
+        connection::failToOpen);
     return connection;
   }
 
@@ -174,7 +175,11 @@ public final class NettyNetwork implements Network, AutoCloseable {
   }
 
   private void openSocket(InetSocketAddress target, SocketConnection<?> connection) {
-    if (target.isUnresolved() || (!connection.isOpen() && connection.getQueuedBytes() == 0)) {
+    if (target.isUnresolved()) {
+      connection.failToOpen(new UnknownHostException(target.getHostString()));
+      return;
+    }
+    if (!connection.isOpen() && connection.getQueuedBytes() == 0) {
       connection.abort();
       return;
     }
@@ -188,7 +193,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
     connecting.addListener(
         _ -> {
           if (!connecting.isSuccess()) {
-            connection.abort();
+            connection.failToOpen(connecting.cause());
           }
         });
   }

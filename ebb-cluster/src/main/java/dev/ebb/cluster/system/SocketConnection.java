@@ -10,7 +10,9 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.IoEventLoop;
+import java.net.ConnectException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,6 +34,7 @@ final class SocketConnection<M> extends AbstractConnection<M> {
   private final VersionMismatches mismatches;
   private final List<ByteBuf> unflushedFrames = new ArrayList<>();
   private @Nullable Channel channel;
+  private volatile boolean isHostUnreachable;
 
   /** Until the peer is authenticated, this takes its frames, and messages wait in memory. */
   private @Nullable Predicate<byte[]> pendingHandshake;
@@ -74,6 +77,18 @@ final class SocketConnection<M> extends AbstractConnection<M> {
 
   IoEventLoop getNettyLoop() {
     return ((NettyEventLoop) endpoint.loop()).getNettyLoop();
+  }
+
+  /** Aborts a connection that could not be opened, for the reason {@code cause}. */
+  void failToOpen(Throwable cause) {
+    isHostUnreachable =
+        !(cause instanceof ConnectException) || cause instanceof ConnectTimeoutException;
+    abort();
+  }
+
+  @Override
+  public boolean isHostUnreachable() {
+    return isHostUnreachable;
   }
 
   /** Gives up on the peer, and on the messages that wait for it. */

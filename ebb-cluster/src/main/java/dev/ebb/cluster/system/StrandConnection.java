@@ -49,6 +49,11 @@ final class StrandConnection<M> extends AbstractConnection<M> implements Receive
   }
 
   @Override
+  public boolean isHostUnreachable() {
+    return Objects.requireNonNull(transport).isHostUnreachable();
+  }
+
+  @Override
   public void onMessage(Connection<M> source, M message) {
     strand.executeOn(transportLoop, () -> deliver(message));
   }

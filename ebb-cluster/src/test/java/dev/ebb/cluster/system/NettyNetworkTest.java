@@ -32,6 +32,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class NettyNetworkTest {
@@ -188,6 +189,19 @@ class NettyNetworkTest {
     assertThat(takeEvent()).isEqualTo(CLOSED);
   }
 
+  /** The malformed host fails to resolve without a lookup. */
+  @ParameterizedTest
+  @CsvSource({"127.0.0.1, false", "[malformed, true"})
+  void tellsAnUnreachableHostFromARefusal(String host, boolean isUnreachable) throws Exception {
+    acceptLoop.close();
+    var address = new Address(host, server.getAddress().port());
+
+    Connection<Bytes> connection = connectAndSend(client, address, ECHO, List.of(Bytes.EMPTY));
+
+    assertThat(takeEvent()).isEqualTo(CLOSED);
+    assertThat(connection.isHostUnreachable()).isEqualTo(isUnreachable);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {-1, Network.MAX_MESSAGE_BYTES + 1, 1})
   void closesOnlyTheConnectionWithAMalformedFrame(int frameLength) throws Exception {
@@ -216,6 +230,11 @@ class NettyNetworkTest {
 
   private Connection<Bytes> connectAndSend(
       Network network, Protocol<Bytes> protocol, List<Bytes> messages) {
+    return connectAndSend(network, server.getAddress(), protocol, messages);
+  }
+
+  private Connection<Bytes> connectAndSend(
+      Network network, Address address, Protocol<Bytes> protocol, List<Bytes> messages) {
     var receiver =
         new Receiver<Bytes>() {
           @Override
@@ -230,7 +249,7 @@ class NettyNetworkTest {
         };
     Supplier<Connection<Bytes>> action =
         () -> {
-          var connection = network.connect(server.getAddress(), protocol, clientLoop, receiver);
+          var connection = network.connect(address, protocol, clientLoop, receiver);
           messages.forEach(connection::send);
           return connection;
         };

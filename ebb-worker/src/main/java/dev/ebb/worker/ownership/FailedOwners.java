@@ -13,7 +13,7 @@ import java.util.Set;
 
 /** The writers of the log from which a task has recovered. */
 final class FailedOwners implements PreviousOwners {
-  /** A later close may be a timeout, or a report that the host is unreachable. */
+  /** A later close may be a timeout. */
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
 
   private final WorkerServices worker;
@@ -64,8 +64,11 @@ final class FailedOwners implements PreviousOwners {
           public void onAnswer(Incarnation responder) {}
 
           @Override
-          public void onClose() {
-            refusingNodes.add(member.getNodeId());
+          public void onClose(boolean isHostUnreachable) {
+            // TCP keeps an established connection open when a router reports that.
+            if (!isHostUnreachable) {
+              refusingNodes.add(member.getNodeId());
+            }
           }
         };
     EchoProbe probe =
