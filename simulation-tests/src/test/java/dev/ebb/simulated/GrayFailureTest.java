@@ -209,10 +209,11 @@ class GrayFailureTest {
   void keepsASilentWorkerWhileAnotherDelaysItsProducers() {
     startCluster(6);
     Machine machine = getNode(5).getMachine();
+    // Only an answer after 250 ms counts as delayed, which shorter stalls cause only now and then.
     machine
         .getLoop()
         .schedulePeriodically(
-            Duration.ofMillis(20), () -> machine.blockLoop(Duration.ofMillis(150)));
+            Duration.ofMillis(20), () -> machine.blockLoop(Duration.ofMillis(300)));
     simulation.runFor(Duration.ofSeconds(3));
 
     faults.blockClients(getNode(4), FOREVER);
