@@ -2,6 +2,7 @@ package dev.ebb.state.engine;
 
 import dev.ebb.cluster.background.BackgroundJob;
 import dev.ebb.state.format.RunIndex;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -30,6 +31,9 @@ final class MergePolicy {
 
   /** Bounds the manifests and the open files of a task that is seldom read. */
   static final int MAX_UNMERGED_RUN_COUNT = 100;
+
+  /** By then, the merge of a tier has replaced most small runs. */
+  private static final long PURGE_DELAY_NANOS = Duration.ofSeconds(45).toNanos();
 
   private final StateServices services;
   private final GarbageEstimator garbage;
@@ -61,11 +65,33 @@ final class MergePolicy {
   /**
    * Returns the oldest run of which three quarters have expired. Entries expire about in the order
    * of their writes, so its rewrite leaves the newer runs alone, and seldom needs a tombstone.
+   *
+   * <p>A run also qualifies some time after all its entries of one table have expired, however few
+   * they are. That bounds how long an expired value stays stored, at one rewrite per table.
    */
-  static OptionalInt findExpiredRun(List<Run> runs, long expiryTime) {
-    return IntStream.range(0, runs.size())
-        .filter(index -> isMostlyExpired(runs.get(index).index, expiryTime))
-        .findFirst();
+  OptionalInt findExpiredRun(List<Run> runs, long expiryTime) {
+    OptionalInt oldest = OptionalInt.empty();
+    for (int index = runs.size() - 1; index >= 0; index--) {
+      Run run = runs.get(index);
+      if (isMostlyExpired(run.index, expiryTime) || checkPurgeDelay(run, expiryTime)) {
+        oldest = OptionalInt.of(index);
+      }
+    }
+    return oldest;
+  }
+
+  /**
+   * Starts the delay of {@code run} once its purge time has passed, and returns whether it is over.
+   */
+  private boolean checkPurgeDelay(Run run, long expiryTime) {
+    if (run.index.getPurgeTime() > expiryTime) {
+      return false;
+    }
+    long nowNanos = services.loop().getNanoTime();
+    if (run.purgeDueNanos == null) {
+      run.purgeDueNanos = nowNanos;
+    }
+    return nowNanos - run.purgeDueNanos >= PURGE_DELAY_NANOS;
   }
 
   private static boolean isMostlyExpired(RunIndex run, long expiryTime) {

@@ -91,7 +91,7 @@ final class Merger implements Merge.Owner {
     long lookupNanos = LookupCosts.sumLookupNanos(runSet.getRuns());
     if ((hasSkippedRuns && services.isDiskLow())
         || lookupNanos - decidedLookupNanos > MergePolicy.MIN_GAIN_NANOS
-        || MergePolicy.findExpiredRun(runSet.getRuns(), expiry.get().time()).isPresent()) {
+        || policy.findExpiredRun(runSet.getRuns(), expiry.get().time()).isPresent()) {
       mergeIfNeeded();
     }
   }
@@ -143,7 +143,7 @@ final class Merger implements Merge.Owner {
     long expiryTime = expiry.get().time();
     decidedLookupNanos = LookupCosts.sumLookupNanos(runs);
     hasSkippedRuns = !runs.stream().allMatch(this::isMergeable);
-    OptionalInt expired = MergePolicy.findExpiredRun(runs, expiryTime);
+    OptionalInt expired = policy.findExpiredRun(runs, expiryTime);
     if (expired.isPresent() && requestRun(runs.get(expired.getAsInt()))) {
       return Optional.of(new MergePolicy.Range(expired.getAsInt(), expired.getAsInt() + 1));
     }

@@ -50,6 +50,9 @@ final class Run implements RunRange.Reader {
   /** Whether the run keeps a sparse bundle from being deleted. */
   boolean needsRelocation;
 
+  /** The loop's time at which {@link RunIndex#getPurgeTime} was first seen to have passed. */
+  @Nullable Long purgeDueNanos;
+
   /** Whether a merge replaced this run, or its store was closed. */
   boolean isReleased;
 

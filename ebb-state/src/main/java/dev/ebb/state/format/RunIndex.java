@@ -196,6 +196,20 @@ public final class RunIndex {
     return sampleDeadlines.length > 0;
   }
 
+  /**
+   * Returns the first time at which all expiring entries with one first byte, and so those of one
+   * table, are past their deadlines. It takes the place of the last sample's deadline. For a run of
+   * release 0.4.0 it is an estimate.
+   */
+  public long getPurgeTime() {
+    for (int sample = sampleDeadlines.length - 1; sample >= 0; sample--) {
+      if (sampleDeadlines[sample] != Long.MAX_VALUE) {
+        return sampleDeadlines[sample];
+      }
+    }
+    return Long.MAX_VALUE;
+  }
+
   public boolean isSampleExpired(int sample, long time) {
     return hasDeadlines() && sampleDeadlines[sample] <= time;
   }

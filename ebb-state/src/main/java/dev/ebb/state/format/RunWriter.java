@@ -38,6 +38,12 @@ public final class RunWriter {
   private long lastHash;
   private long lastDeadline;
 
+  /** The latest deadline of the entries whose keys start like the last one's, if any expires. */
+  private long tableDeadline = Long.MAX_VALUE;
+
+  /** The earliest such deadline of the tables before. */
+  private long purgeTime = Long.MAX_VALUE;
+
   public RunWriter(DiskFile file, long maxEntryCount) {
     this.file = file;
     filter = BloomFilter.create(2 * maxEntryCount);
@@ -59,6 +65,7 @@ public final class RunWriter {
     }
     entry.copyEntry(buffer);
     blockHashes.add(hash);
+    addTableDeadline(hash, deadline);
     lastHash = hash;
     lastDeadline = deadline;
     if (entryCount++ == 0) {
@@ -105,7 +112,18 @@ public final class RunWriter {
     return Bytes.wrap(index.array());
   }
 
-  /** Returns no deadlines if no sample ever expires. */
+  private void addTableDeadline(long hash, long deadline) {
+    if ((hash ^ lastHash) >>> (Long.SIZE - Byte.SIZE) != 0) {
+      purgeTime = Math.min(purgeTime, tableDeadline);
+      tableDeadline = Long.MAX_VALUE;
+    }
+    if (deadline != Long.MAX_VALUE) {
+      tableDeadline =
+          tableDeadline == Long.MAX_VALUE ? deadline : Math.max(tableDeadline, deadline);
+    }
+  }
+
+  /** Returns no deadlines if no entry ever expires. See {@link RunIndex#getPurgeTime}. */
   private long[] sampleDeadlines() {
     long[] deadlines = new long[RunIndex.SAMPLE_COUNT];
     int block = 0;
@@ -115,6 +133,7 @@ public final class RunWriter {
       }
       deadlines[sample] = lastDeadlines.getLong(block);
     }
+    deadlines[RunIndex.SAMPLE_COUNT - 1] = Math.min(purgeTime, tableDeadline);
     return Arrays.stream(deadlines).allMatch(deadline -> deadline == Long.MAX_VALUE)
         ? new long[0]
         : deadlines;

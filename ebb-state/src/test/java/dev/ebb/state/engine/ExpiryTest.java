@@ -71,6 +71,25 @@ final class ExpiryTest {
   }
 
   @Test
+  void nextOwnerDropsOneExpiredEntryAmongPermanentOnes() {
+    putRange(0, 100, DeadlineReader.NEVER);
+    putRange(100, 101, 10);
+    putRange(101, 102, 1_000_000);
+    client = openOnNewNode(client.checkpoint());
+
+    checkpointAt(10);
+    checkpointAt(10);
+    List<RunFile> runs = checkpointAt(10);
+    client = openOnNewNode(runs);
+
+    assertThat(client.get(encodeKey(100))).isNull();
+    assertRange(101, 102, 1_000_000);
+    assertRange(0, 100, DeadlineReader.NEVER);
+    checkpointAt(10);
+    assertThat(checkpointAt(10)).as("the runs after further time").isEqualTo(runs);
+  }
+
+  @Test
   void checkpointKeepsWhatExpiresAfterItsCapture() {
     TestCluster.Node node = cluster.addNode(64 << 20);
     client = open(node, List.of());
