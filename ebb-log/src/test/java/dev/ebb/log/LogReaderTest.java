@@ -15,10 +15,12 @@ import dev.ebb.log.recovery.LogReader;
 import dev.ebb.log.recovery.PrefetchBudget;
 import dev.ebb.log.recovery.PrefetchingReader;
 import dev.ebb.log.recovery.RecoveryConnections;
+import dev.ebb.simulation.ReachableHeap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -81,6 +83,61 @@ class LogReaderTest {
       }
       assertThat(payloads).isEqualTo(writer.listPayloads(0, range.endIndex(), tag));
     }
+  }
+
+  @Test
+  void readersThatStartTogetherPrefetchWithinTheBudget() {
+    cluster.runForMs(2000);
+    var range = new LogRange(writer.incarnation, 0, writer.acknowledgedEndIndex);
+    var budget = new PrefetchBudget(2 << 20);
+    List<PrefetchingReader> readers =
+        IntStream.range(0, 100)
+            .mapToObj(
+                _ ->
+                    new PrefetchingReader(
+                        cluster.leader.getLoop(), budget, List.of(cluster.createReader(range, 1))))
+            .toList();
+    cluster.runForMs(3000);
+
+    List<CompletableFuture<List<Bytes>>> reads =
+        readers.stream().map(PrefetchingReader::readNext).toList();
+
+    assertThat(reads).filteredOn(CompletableFuture::isDone).hasSizeBetween(1, 4);
+    reads.forEach(read -> assertThat(cluster.simulation.await(read)).isNotEmpty());
+  }
+
+  @Test
+  void readerDoesNotRetainWhatItHasReturned() {
+    cluster.runForMs(2000);
+    var range = new LogRange(writer.incarnation, 0, writer.acknowledgedEndIndex);
+    LogReader reader = cluster.createReader(range, 1);
+    long initialBytes = new ReachableHeap(reader).getTotalBytes();
+
+    List<Bytes> payloads = cluster.simulation.await(reader.readNext());
+
+    assertThat(new ReachableHeap(reader).getTotalBytes() - initialBytes)
+        .isLessThan(payloads.stream().mapToLong(Bytes::length).sum());
+  }
+
+  @Test
+  void readWaitsWhileItsPoolIsPaused() {
+    cluster.runForMs(2000);
+    var range = new LogRange(writer.incarnation, 0, writer.acknowledgedEndIndex);
+    EventLoop loop = cluster.leader.getLoop();
+    var connections = RecoveryConnections.createBounded(loop, cluster.leader.getNetwork());
+    Supplier<CompletableFuture<List<Bytes>>> startRead =
+        () ->
+            new LogReader(loop, connections, cluster.metadata.createClient(loop), range, 1)
+                .readNext();
+    cluster.simulation.await(startRead.get()); // Its connection is closed during the pause.
+
+    connections.setPaused(true);
+    CompletableFuture<List<Bytes>> read = startRead.get();
+    cluster.runForMs(5000);
+    assertThat(read).isNotDone();
+
+    connections.setPaused(false);
+    assertThat(cluster.simulation.await(read)).isNotEmpty();
   }
 
   @Test

@@ -5,9 +5,9 @@ import java.util.Arrays;
 
 /** Encoded keys in one array, numbered in the order of their addition. A key may repeat. */
 public final class KeyList {
-  private static final int MAX_RETAINED_BYTES = 64 << 10;
+  private static final int MAX_RETAINED_BYTES = 16 << 10;
 
-  private final Encoder scratch = new Encoder();
+  private Encoder scratch = new Encoder();
   private Encoder content = new Encoder();
   private int[] offsets = new int[2];
   private int size;
@@ -52,8 +52,9 @@ public final class KeyList {
   }
 
   public void clear() {
-    if (content.getSize() > MAX_RETAINED_BYTES) {
+    if (content.getArray().length > MAX_RETAINED_BYTES) {
       content = new Encoder();
+      scratch = new Encoder();
     }
     size = 0;
   }

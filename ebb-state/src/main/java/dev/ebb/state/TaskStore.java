@@ -78,6 +78,9 @@ public interface TaskStore extends AutoCloseable {
   /** Ends the transaction and undoes its writes. */
   void rollback();
 
+  /** Frees the buffers of the large transactions that have ended. */
+  default void trimBuffers() {}
+
   /** Runs {@code action} later on the loop, once the blocks that reads have missed are fetched. */
   void whenReadsComplete(Runnable action);
 

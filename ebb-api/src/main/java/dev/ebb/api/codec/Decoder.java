@@ -14,6 +14,9 @@ public final class Decoder {
   /** Present while a value with objects is being read. */
   @Nullable ObjectTable objects;
 
+  /** Learns of the next large array. */
+  @Nullable ScratchBuffers owner;
+
   public Decoder(Bytes bytes) {
     this(bytes, Long.MAX_VALUE);
   }
@@ -44,7 +47,7 @@ public final class Decoder {
   @SuppressWarnings("ReferenceEquality")
   public void reset(byte[] source, int offset, int length) {
     if (array != source) {
-      array = padToWord(source); // The store costs a write barrier.
+      replaceArray(source); // The store costs a write barrier.
     }
     position = offset;
     limit = offset + length;
@@ -92,6 +95,13 @@ public final class Decoder {
     return position <= lastStart
         ? (long) Encoder.LONG.get(array, position)
         : (long) Encoder.LONG.get(array, lastStart) >>> (Byte.SIZE * (position - lastStart));
+  }
+
+  private void replaceArray(byte[] source) {
+    array = padToWord(source);
+    if (owner != null && source.length > ScratchBuffers.MAX_RETAINED_BYTES) {
+      owner.addLargeDecoder(this);
+    }
   }
 
   private static byte[] padToWord(byte[] source) {

@@ -10,8 +10,6 @@ import java.util.function.ToIntFunction;
  * numbers, strings and bytes. One thread may use an instance. Pipelines have no use for this class.
  */
 public final class DryRun {
-  private static final int MAX_RETAINED_BYTES = 64 << 10;
-
   private record SkippingCodec<T>(Codec<T> codec, ToIntFunction<T> length)
       implements ForwardingCodec<T> {
     @Override
@@ -26,10 +24,16 @@ public final class DryRun {
   }
 
   private final Codec<Object> codec;
-  private Encoder scratch = new Encoder();
+  private final Encoder scratch;
 
   /** Creates it for the form in which {@code codec} is called now. */
   public DryRun(Codec<Object> codec) {
+    this(codec, new Encoder());
+  }
+
+  /** Like {@link #DryRun(Codec)}, with the buffer for the parts that it must write. */
+  public DryRun(Codec<Object> codec, Encoder scratch) {
+    this.scratch = scratch;
     // An opaque codec's bytes may depend on the codecs around it.
     this.codec =
         codec.getSchema().streamParts().anyMatch(Schema.Opaque.class::isInstance)
@@ -39,9 +43,6 @@ public final class DryRun {
 
   /** Throws what encoding {@code value} would. */
   public void checkValue(Object value) {
-    if (scratch.getSize() > MAX_RETAINED_BYTES) {
-      scratch = new Encoder();
-    }
     scratch.clear();
     codec.encode(value, scratch);
   }

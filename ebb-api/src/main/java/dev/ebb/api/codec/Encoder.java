@@ -20,6 +20,8 @@ public final class Encoder {
 
   private static final int MAX_SHORT_TEXT_LENGTH = 48;
 
+  private static final int INITIAL_CAPACITY = 64;
+
   private byte[] array;
   private int size;
 
@@ -29,8 +31,11 @@ public final class Encoder {
   /** What a {@link DryRun} has counted in place of writing it. */
   long skippedByteCount;
 
+  /** Learns of the next large array. */
+  @Nullable ScratchBuffers owner;
+
   public Encoder() {
-    this(64);
+    this(INITIAL_CAPACITY);
   }
 
   public Encoder(int initialCapacity) {
@@ -181,7 +186,15 @@ public final class Encoder {
     }
   }
 
+  void releaseArray() {
+    array = new byte[INITIAL_CAPACITY];
+    size = 0;
+  }
+
   private void grow(int byteCount) {
     array = Arrays.copyOf(array, Math.max(Math.addExact(size, byteCount), array.length * 2));
+    if (owner != null && array.length > ScratchBuffers.MAX_RETAINED_BYTES) {
+      owner.addLargeEncoder(this);
+    }
   }
 }

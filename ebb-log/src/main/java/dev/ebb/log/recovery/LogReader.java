@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
@@ -37,7 +38,10 @@ public final class LogReader implements AutoCloseable {
   private final RecoveryClient client;
   private final LogRange range;
   private final long tag;
-  private CompletableFuture<List<Bytes>> result = CompletableFuture.completedFuture(List.of());
+
+  /** Null between reads, since a completed future would keep its payloads on the heap. */
+  private @Nullable CompletableFuture<List<Bytes>> result;
+
   private @Nullable LogMetadata knownLog;
   private @Nullable Cancellable retryTimer;
   private long nextIndex;
@@ -67,7 +71,7 @@ public final class LogReader implements AutoCloseable {
 
   /** Gives the next payloads, about 512 KiB of them at most, or none at the end. It never fails. */
   public CompletableFuture<List<Bytes>> readNext() {
-    if (!result.isDone()) {
+    if (result != null) {
       throw new IllegalStateException("readNext was called before its previous result completed");
     }
     var next = new CompletableFuture<List<Bytes>>();
@@ -220,7 +224,9 @@ public final class LogReader implements AutoCloseable {
 
   private void complete(List<Bytes> payloads) {
     waitReason = "";
-    result.complete(payloads);
+    CompletableFuture<List<Bytes>> completed = Objects.requireNonNull(result);
+    result = null;
+    completed.complete(payloads);
   }
 
   private void retryLater(String reason) {

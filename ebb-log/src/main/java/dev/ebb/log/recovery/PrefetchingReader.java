@@ -12,12 +12,16 @@ import org.jspecify.annotations.Nullable;
 public final class PrefetchingReader implements AutoCloseable {
   private static final int MAX_PREFETCHED_READS = 12;
 
+  /** What a read that nothing waits for reserves until its size is known. */
+  private static final int EXPECTED_READ_BYTES = 512 << 10;
+
   private final EventLoop loop;
   private final PrefetchBudget budget;
   private final ArrayDeque<LogReader> readers;
   private final ArrayDeque<List<Bytes>> prefetched = new ArrayDeque<>();
   private @Nullable CompletableFuture<List<Bytes>> request;
   private boolean isReading;
+  private int reservedBytes;
 
   /** Starts to read. While {@code budget} is exhausted, it reads only what its caller waits for. */
   public PrefetchingReader(EventLoop loop, PrefetchBudget budget, List<LogReader> readers) {
@@ -54,6 +58,7 @@ public final class PrefetchingReader implements AutoCloseable {
   public void close() {
     readers.forEach(LogReader::close);
     readers.clear();
+    setReservedBytes(0);
     while (!prefetched.isEmpty()) {
       takePayloads();
     }
@@ -68,6 +73,7 @@ public final class PrefetchingReader implements AutoCloseable {
     boolean mayPrefetch = prefetched.size() < MAX_PREFETCHED_READS && !budget.isExhausted();
     if (!isReading && !readers.isEmpty() && (request != null || mayPrefetch)) {
       isReading = true;
+      setReservedBytes(request == null ? EXPECTED_READ_BYTES : 0);
       LogReader reader = readers.getFirst();
       loop.whenSucceeded(reader.readNext(), payloads -> onRead(reader, payloads));
     }
@@ -75,6 +81,7 @@ public final class PrefetchingReader implements AutoCloseable {
 
   private void onRead(LogReader reader, List<Bytes> payloads) {
     isReading = false;
+    setReservedBytes(0);
     if (payloads.isEmpty()) {
       reader.close();
       readers.remove(reader);
@@ -83,6 +90,12 @@ public final class PrefetchingReader implements AutoCloseable {
       prefetched.add(payloads);
     }
     advance();
+  }
+
+  private void setReservedBytes(int byteCount) {
+    budget.releaseBytes(reservedBytes);
+    budget.reserveBytes(byteCount);
+    reservedBytes = byteCount;
   }
 
   private List<Bytes> takePayloads() {

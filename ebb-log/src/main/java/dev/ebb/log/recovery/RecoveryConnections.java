@@ -44,6 +44,7 @@ public final class RecoveryConnections {
   private final int maxCountPerReplica;
   private final Map<Address, Replica> replicas = new LinkedHashMap<>();
   private Cancellable idleTimer = () -> {};
+  private boolean isPaused;
 
   private RecoveryConnections(EventLoop loop, Network network, int maxCountPerReplica) {
     this.loop = loop;
@@ -59,6 +60,15 @@ public final class RecoveryConnections {
   /** Returns a pool in which no call waits for another. */
   static RecoveryConnections createUnbounded(EventLoop loop, Network network) {
     return new RecoveryConnections(loop, network, Integer.MAX_VALUE);
+  }
+
+  /** While it is paused, the pool starts no call. No timeout runs for those that it queues. */
+  public void setPaused(boolean shouldPause) {
+    boolean resumes = isPaused && !shouldPause;
+    isPaused = shouldPause;
+    if (resumes) {
+      List.copyOf(replicas.values()).forEach(Replica::startQueuedCalls);
+    }
   }
 
   Address getLocalAddress() {
@@ -98,7 +108,9 @@ public final class RecoveryConnections {
         replica.idleConnections.remove().close();
       }
     }
-    replicas.values().removeIf(replica -> replica.connectionsByCall.isEmpty());
+    replicas
+        .values()
+        .removeIf(replica -> replica.connectionsByCall.isEmpty() && replica.queuedCalls.isEmpty());
   }
 
   private final class Replica implements Receiver<RecoveryMessage> {
@@ -130,7 +142,7 @@ public final class RecoveryConnections {
     }
 
     private void startQueuedCalls() {
-      while (!queuedCalls.isEmpty() && connectionsByCall.size() < maxCountPerReplica) {
+      while (!isPaused && !queuedCalls.isEmpty() && connectionsByCall.size() < maxCountPerReplica) {
         Call call = queuedCalls.removeFirst();
         Connection<RecoveryMessage> connection =
             idleConnections.isEmpty()

@@ -123,7 +123,6 @@ public final class BatchKeys {
 
   /** Drops the array too: a store into a new one skips most of the collector's write barrier. */
   public void clear() {
-    rows.trimBuffers();
     rows.clearCursors();
     if (rowKeys.size() > 0) {
       rowUses.addKeys(size);

@@ -7,6 +7,7 @@ import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
+import dev.ebb.api.codec.ScratchBuffers;
 import dev.ebb.state.StateUnavailableException;
 import dev.ebb.state.TaskStore;
 import java.util.ArrayList;
@@ -44,11 +45,11 @@ final class HashedMap<M, V> implements IterableMap<M, V>, Prefetchable {
   private final Codec<V> largeValueCodec;
   private final Ttl ttl;
   private final DeadlineCounts deadlineCounts;
-  private final Decoder decoder = Decoder.createCopying();
-  private final Encoder encodedKey = new Encoder();
+  private final Decoder decoder;
+  private final Encoder encodedKey;
   private final Encoder encodedHeader = new Encoder();
-  private final MapBucket bucket = new MapBucket();
-  private final MapBucket otherBucket = new MapBucket();
+  private final MapBucket bucket;
+  private final MapBucket otherBucket;
 
   // What the last operation has read. The next one reuses it, unless another call or map is
   // between.
@@ -60,6 +61,11 @@ final class HashedMap<M, V> implements IterableMap<M, V>, Prefetchable {
 
   HashedMap(KeyedTable table, Codec<M> keyCodec, Codec<V> valueCodec, Ttl ttl) {
     this.table = table;
+    ScratchBuffers buffers = table.state().getBuffers();
+    decoder = buffers.createCopyingDecoder();
+    encodedKey = buffers.createEncoder();
+    bucket = new MapBucket(buffers.createEncoder());
+    otherBucket = new MapBucket(buffers.createEncoder());
     this.keyCodec = keyCodec;
     this.valueCodec = valueCodec;
     this.ttl = ttl;

@@ -35,8 +35,12 @@ final class MapBucket {
   private static final int MAX_CELL_COUNT = 16;
   private static final int MAX_BYTES = 1024;
 
-  private final Encoder entry = new Encoder();
+  private final Encoder entry;
   private int cellCount;
+
+  MapBucket(Encoder entry) {
+    this.entry = entry;
+  }
 
   /** Returns the stored form. It is complete after {@link #removeExpiredCells}. */
   Encoder getEntry() {

@@ -4,6 +4,7 @@ import dev.ebb.api.KeyType;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Encoder;
+import dev.ebb.api.codec.ScratchBuffers;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -20,7 +21,7 @@ public final class ShardSelector {
   private static final int SEED = 0x9747b28c;
   private static final int MULTIPLIER = 0x5bd1e995;
 
-  private final Encoder text = new Encoder();
+  private Encoder text = new Encoder();
 
   public <K> int selectShard(KeyType<K> keyType, K key, int shardCount) {
     return computeHash(keyType, key) % shardCount;
@@ -41,7 +42,11 @@ public final class ShardSelector {
   public int finishHash() {
     int length = text.getSize();
     text.extend(Integer.BYTES); // The last bytes are read as a whole word.
-    return computeMurmur2(text.getArray(), length);
+    byte[] array = text.getArray();
+    if (length > ScratchBuffers.MAX_RETAINED_BYTES) {
+      text = new Encoder();
+    }
+    return computeMurmur2(array, length);
   }
 
   /** Returns the hash of a text of 1 to 8 bytes, none of them zero, in a little-endian word. */

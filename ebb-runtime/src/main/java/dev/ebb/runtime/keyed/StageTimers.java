@@ -47,12 +47,13 @@ public final class StageTimers {
   private final LazyHandle<KeyedTable> overflowDueTimes;
   private final LazyHandle<WakeupQueue> queue;
   private final LazyHandle<WakeupQueue> deferredQueue;
-  private final Encoder encodedWakeup = new Encoder();
+  private final Encoder encodedWakeup;
 
   private @Nullable WakeupBuffer buffer;
 
   public StageTimers(TaskState state, String stageName, BatchKeys keys) {
     this.keys = keys;
+    encodedWakeup = state.getBuffers().createEncoder();
 
     var copy = new KeyTimers();
     keyTimers =

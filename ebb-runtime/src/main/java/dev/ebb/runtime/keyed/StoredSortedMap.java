@@ -4,6 +4,7 @@ import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
+import dev.ebb.api.codec.ScratchBuffers;
 import dev.ebb.api.state.SortedMapState;
 import dev.ebb.runtime.schema.OrderedEncoding;
 import java.util.AbstractMap.SimpleImmutableEntry;
@@ -22,13 +23,18 @@ final class StoredSortedMap<M, V> implements SortedMapState<M, V>, IterableMap<M
   private final Codec<M> keyCodec;
   private final Codec<V> valueCodec;
   private final OrderedEncoding ordering;
-  private final Decoder decoder = Decoder.createCopying();
-  private final Encoder plainKey = new Encoder();
-  private final Encoder orderedKey = new Encoder();
-  private final Encoder orderedEndKey = new Encoder();
+  private final Decoder decoder;
+  private final Encoder plainKey;
+  private final Encoder orderedKey;
+  private final Encoder orderedEndKey;
 
   StoredSortedMap(KeyedTable table, Codec<M> keyCodec, Codec<V> valueCodec) {
     this.table = table;
+    ScratchBuffers buffers = table.state().getBuffers();
+    decoder = buffers.createCopyingDecoder();
+    plainKey = buffers.createEncoder();
+    orderedKey = buffers.createEncoder();
+    orderedEndKey = buffers.createEncoder();
     this.keyCodec = keyCodec;
     this.valueCodec = valueCodec;
     tree = new StoredTree(table);

@@ -6,7 +6,10 @@ import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
+import dev.ebb.api.codec.ScratchBuffers;
 import dev.ebb.state.StateUnavailableException;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -35,14 +38,14 @@ final class StoredTree {
   private static final long NO_TRANSACTION = -1;
 
   private final KeyedTable table;
-  private final Decoder decoder = new Decoder(Bytes.EMPTY);
-  private final Encoder scratch = new Encoder();
-  private final Encoder encodedNode = new Encoder();
-  private final Encoder largeValue = new Encoder();
-  private final TreeNode root = new TreeNode();
+  private final Decoder decoder;
+  private final Encoder scratch;
+  private final Encoder encodedNode;
+  private final Encoder largeValue;
+  private final TreeNode root;
 
   /** The nodes from the root to the cursor's leaf, which a call's next operation reuses. */
-  private final List<TreeNode> path = new ArrayList<>(List.of(root));
+  private final List<TreeNode> path = new ArrayList<>();
 
   private int leafDepth;
   private int size;
@@ -52,6 +55,13 @@ final class StoredTree {
 
   StoredTree(KeyedTable table) {
     this.table = table;
+    ScratchBuffers buffers = table.state().getBuffers();
+    root = new TreeNode(buffers);
+    path.add(root);
+    decoder = buffers.createDecoder();
+    scratch = buffers.createEncoder();
+    encodedNode = buffers.createEncoder();
+    largeValue = buffers.createEncoder();
   }
 
   int getSize() {
@@ -102,7 +112,7 @@ final class StoredTree {
     if (id == NO_ID) {
       return leaf.getValue(leaf.cursor);
     }
-    readEntry(id, largeValue);
+    readEntry(leafDepth, largeValue);
     return largeValue.asBytes();
   }
 
@@ -226,35 +236,91 @@ final class StoredTree {
 
   private TreeNode readChild(int parentDepth) {
     if (path.size() == parentDepth + 1) {
-      path.add(new TreeNode());
+      path.add(new TreeNode(table.state().getBuffers()));
     }
     TreeNode parent = path.get(parentDepth);
     TreeNode child = path.get(parentDepth + 1);
     long id = parent.getReferencedId(parent.cursor);
     if (child.id != id) {
       child.id = NO_ID;
-      readEntry(id, child.entry);
+      readEntry(parentDepth, child.entry);
       child.indexCells(0);
       child.id = id;
     }
     return child;
   }
 
-  /** A miss restarts the call, so it also requests the entries that were added near this one. */
-  private void readEntry(long id, Encoder target) {
+  /**
+   * Reads the entry that the path's node at {@code depth} refers to at its cursor. A miss restarts
+   * the call, so it also requests the adjacent entries of that level.
+   */
+  private void readEntry(int depth, Encoder target) {
     table.countElementRead();
+    TreeNode node = path.get(depth);
     try {
-      if (!selectEntry(id).readInto(target)) {
-        throw new IllegalStateException("entry " + id + " of a sorted map is absent");
-      }
+      readExistingEntry(node.getReferencedId(node.cursor), target);
     } catch (StateUnavailableException e) {
-      // After insertions in random order, few of those entries are the next in order.
       long window = 4 * table.getReadWindow();
-      table.requestEntries(
-          e,
-          SECTION,
-          LongStream.range(Math.max(0, id - window), Math.min(nextId, id + window)).toArray());
+      if (window > 0 && !e.isCacheFull()) {
+        requestAdjacentEntries(e, depth, window);
+      }
       throw e;
+    }
+  }
+
+  private void readExistingEntry(long id, Encoder target) {
+    if (!selectEntry(id).readInto(target)) {
+      throw new IllegalStateException("entry " + id + " of a sorted map is absent");
+    }
+  }
+
+  /**
+   * Requests up to {@code window} entries on each side of the one that {@link #readEntry} has
+   * missed, or else the nodes that refer to them. Nodes and large values share their ids, so a
+   * range of ids would load values that a removal never reads.
+   */
+  private void requestAdjacentEntries(
+      StateUnavailableException miss, int missedDepth, long window) {
+    var neighbor = new TreeNode(table.state().getBuffers());
+    LongList earlier = LongList.of();
+    LongList later = LongList.of();
+    for (int depth = 0; depth <= missedDepth; depth++) {
+      TreeNode node = path.get(depth);
+      var nextEarlier = new LongArrayList();
+      var nextLater = new LongArrayList();
+      // A split leaves at least two cells in each node.
+      long maxCount = (window >> (missedDepth - depth)) + 1;
+      try {
+        addReferencedIds(node, node.cursor - 1, -1, earlier, neighbor, maxCount, nextEarlier);
+        addReferencedIds(node, node.cursor + 1, 1, later, neighbor, maxCount, nextLater);
+      } catch (StateUnavailableException _) {
+        break;
+      }
+      earlier = nextEarlier;
+      later = nextLater;
+    }
+    table.requestEntries(
+        miss, SECTION, LongStream.concat(earlier.longStream(), later.longStream()).toArray());
+  }
+
+  /**
+   * Adds up to {@code maxCount} ids to {@code target}: those of the cells of {@code first} from
+   * {@code firstCell} on in the direction of {@code step}, and then those of the nodes {@code
+   * nextIds}, which it reads into {@code neighbor}.
+   */
+  private void addReferencedIds(
+      TreeNode first,
+      int firstCell,
+      int step,
+      LongList nextIds,
+      TreeNode neighbor,
+      long maxCount,
+      LongList target) {
+    first.addReferencedIds(firstCell, step, maxCount, target);
+    for (int index = 0; index < nextIds.size() && target.size() < maxCount; index++) {
+      readExistingEntry(nextIds.getLong(index), neighbor.entry);
+      neighbor.indexCells(0);
+      neighbor.addReferencedIds(step > 0 ? 0 : neighbor.getCellCount() - 1, step, maxCount, target);
     }
   }
 

@@ -4,6 +4,7 @@ import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
+import dev.ebb.api.codec.ScratchBuffers;
 import dev.ebb.cluster.metadata.SchemaHistory;
 import dev.ebb.runtime.schema.StateSchemas;
 import dev.ebb.state.StateUnavailableException;
@@ -54,9 +55,10 @@ public final class TaskState {
   private final List<String> tableNames;
   private final StateSchemas schemas;
   private final Map<String, Table> tables = new HashMap<>();
-  private final Decoder decoder = Decoder.createCopying();
-  private final Encoder key = new Encoder();
-  private final Encoder value = new Encoder();
+  private final ScratchBuffers buffers = new ScratchBuffers();
+  private final Decoder decoder = buffers.createCopyingDecoder();
+  private final Encoder key = buffers.createEncoder();
+  private final Encoder value = buffers.createEncoder();
   private boolean isAccessed;
   private @Nullable StackProbe stackProbe;
   private @Nullable StateUnavailableException miss;
@@ -78,6 +80,17 @@ public final class TaskState {
 
   public TaskStore getStore() {
     return store;
+  }
+
+  /** Returns the source of each reused buffer that may get a record, a key or a value. */
+  public ScratchBuffers getBuffers() {
+    return buffers;
+  }
+
+  /** Frees what a large record or value has left in buffers. Call it between transactions. */
+  public void trimBuffers() {
+    buffers.releaseLargeArrays();
+    store.trimBuffers();
   }
 
   /** Returns the names by table number, which a snapshot must keep with the store's content. */
@@ -164,7 +177,11 @@ public final class TaskState {
 
   /** Returns a copy of the stored bytes. */
   public byte @Nullable [] getRaw() {
-    return readInto(value) ? value.toByteArray() : null;
+    var copy = new Encoder(0); // It grows to the exact size.
+    if (!readInto(copy)) {
+      return null;
+    }
+    return copy.getSize() == copy.getArray().length ? copy.getArray() : copy.toByteArray();
   }
 
   public <V> V getOrDefault(Codec<V> codec, V defaultValue) {

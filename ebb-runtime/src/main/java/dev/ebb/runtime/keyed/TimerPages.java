@@ -13,11 +13,12 @@ final class TimerPages {
   private static final int PAGE_BITS = 12;
 
   private final LazyHandle<KeyedTable> table;
-  private final Encoder page = new Encoder();
+  private final Encoder page;
   private final UseRate additions = new UseRate();
   private long earliestAddedMs = Long.MAX_VALUE;
 
   TimerPages(TaskState state, String stageName, BatchKeys keys) {
+    page = state.getBuffers().createEncoder();
     TaskState.Table pages = state.getTable(TABLE_PREFIX + stageName);
     table = new LazyHandle<>(pages, () -> new KeyedTable(state, pages.open(), keys));
   }

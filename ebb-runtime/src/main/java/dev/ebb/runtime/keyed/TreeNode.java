@@ -3,7 +3,9 @@ package dev.ebb.runtime.keyed;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
+import dev.ebb.api.codec.ScratchBuffers;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Arrays;
 import java.util.Objects;
 
@@ -16,7 +18,7 @@ final class TreeNode {
   static final long NO_ID = -1;
 
   /** The node's entry, whose cells start at the first of {@link #offsets}. */
-  final Encoder entry = new Encoder();
+  final Encoder entry;
 
   long id = NO_ID;
 
@@ -26,7 +28,12 @@ final class TreeNode {
   /** The start of each cell, and the end of the last. */
   private final IntArrayList offsets = new IntArrayList();
 
-  private final Decoder decoder = new Decoder(Bytes.EMPTY);
+  private final Decoder decoder;
+
+  TreeNode(ScratchBuffers buffers) {
+    entry = buffers.createEncoder();
+    decoder = buffers.createDecoder();
+  }
 
   static void appendValueCell(Bytes key, Bytes value, Encoder target) {
     target.writeBytes(key);
@@ -88,6 +95,16 @@ final class TreeNode {
     decoder.advance(openCell(cell));
     long header = decoder.readVarLong();
     return (header & 1) == 0 ? NO_ID : header >>> 1;
+  }
+
+  /** Adds the ids from {@code firstCell} on, until {@code target} has {@code maxCount}. */
+  void addReferencedIds(int firstCell, int step, long maxCount, LongList target) {
+    for (int cell = firstCell; cell >= 0 && cell < getCellCount(); cell += step) {
+      long referencedId = getReferencedId(cell);
+      if (referencedId != NO_ID && target.size() < maxCount) {
+        target.add(referencedId);
+      }
+    }
   }
 
   Bytes getValue(int cell) {

@@ -26,8 +26,6 @@ final class ValueRows {
   /** A scan of fewer cells costs less than a cursor. */
   private static final int MIN_CURSOR_CELL_COUNT = 12;
 
-  private static final int MAX_RETAINED_BYTES = 64 << 10;
-
   private final TaskState state;
   private final KeyForm form;
   private final RowCursors cursors;
@@ -35,7 +33,7 @@ final class ValueRows {
   private final KeyBatch keys;
   private final Decoder decoder = Decoder.createCopying();
   private final byte[] content = new byte[MAX_VALUE_BYTES];
-  private Encoder newCell = new Encoder(MAX_VALUE_BYTES);
+  private final Encoder newCell;
   private int rowLength;
   private int cellLength;
   private int skippedCellCount;
@@ -47,6 +45,7 @@ final class ValueRows {
     this.state = state;
     this.keys = keys;
     store = state.getStore();
+    newCell = state.getBuffers().createEncoder();
   }
 
   /** Returns a copy of {@code row} in which each column has its number in {@code tableNumbers}. */
@@ -182,12 +181,6 @@ final class ValueRows {
     if (hasUsedOtherEntries || hasUsedStore) {
       hasUsedStore = false;
       store.commit();
-    }
-  }
-
-  void trimBuffers() {
-    if (newCell.getArray().length > MAX_RETAINED_BYTES) {
-      newCell = new Encoder(MAX_VALUE_BYTES);
     }
   }
 

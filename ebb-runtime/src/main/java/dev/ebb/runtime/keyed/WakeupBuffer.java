@@ -2,6 +2,7 @@ package dev.ebb.runtime.keyed;
 
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Encoder;
+import dev.ebb.api.codec.ScratchBuffers;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -14,8 +15,6 @@ import java.util.List;
  * queue together saves a read and a write for each.
  */
 final class WakeupBuffer {
-  private static final int MAX_RETAINED_BYTES = 64 << 10;
-
   private final BatchKeys keys;
   private final LongArrayList dueTimesMs = new LongArrayList();
   private final IntArrayList offsets = IntArrayList.of(0);
@@ -61,7 +60,7 @@ final class WakeupBuffer {
     }
     keys.commit();
     truncate(0);
-    if (content.getArray().length > MAX_RETAINED_BYTES) {
+    if (content.getArray().length > ScratchBuffers.MAX_RETAINED_BYTES) {
       content = new Encoder();
       dueTimesMs.trim();
       offsets.trim();

@@ -33,13 +33,14 @@ public final class WakeupQueue {
   private final int bucketTable;
   private final int chunkTable;
   private final StoredTimeSet dueTimes;
-  private final Encoder tail = new Encoder();
+  private final Encoder tail;
 
   /** No wakeup is due earlier. A rollback leaves it too low, which is harmless. */
   private long earliestDueTimeMs = 0;
 
   public WakeupQueue(TaskState state, String stageName) {
     this.state = state;
+    tail = state.getBuffers().createEncoder();
     bucketTable = state.openTable("timer-buckets/" + stageName);
     chunkTable = state.openTable("timer-chunks/" + stageName);
     dueTimes = new StoredTimeSet(state, getTimeTable(state, stageName).open());

@@ -103,7 +103,7 @@ final class ChainContext {
   final @Nullable KeyType<Object> keyType;
   private final @Nullable BatchKeys keys;
   private final ExternalValue.Resolver resolver = this::resolveValue;
-  private final Encoder scratch = new Encoder();
+  private final Encoder scratch;
   private long watermarkRequestCount;
   private long inputParentPosition;
   private long nextInputIndex;
@@ -114,6 +114,7 @@ final class ChainContext {
     this.isSpeculative = isSpeculative;
     this.topology = topology;
     this.state = state;
+    scratch = state.getBuffers().createEncoder();
     this.output = new BoundedOutput(state, output, topology.getVersion());
     state.getSchemas().setLayout(topology.layout());
     sources = topology.getChain(task).isSource() ? new SourceTable(state) : null;

@@ -57,7 +57,7 @@ public final class ChainExecutor {
   private final List<AsyncOperator> asyncOperators;
   private final boolean isSource;
   private final @Nullable ParsePrefix prefix;
-  private final Decoder decoder = new Decoder(Bytes.EMPTY);
+  private final Decoder decoder;
   private final CombineStages combineStages;
   private final CounterTable counters;
   private ChainWatermarks watermarks;
@@ -92,6 +92,7 @@ public final class ChainExecutor {
 
   private ChainExecutor(ChainContext chain, List<CombineBuffer> combineBuffers) {
     this.chain = chain;
+    decoder = chain.state.getBuffers().createDecoder();
     Topology topology = chain.topology;
     operators =
         topology.getChain(chain.task).stages().stream()
@@ -304,6 +305,12 @@ public final class ChainExecutor {
         chain.expiry.finishBlock();
       }
     }
+    for (HandoffReader reader : readersByLink) {
+      if (reader != null) {
+        reader.finishBlock();
+      }
+    }
+    chain.state.trimBuffers();
   }
 
   /**
@@ -429,7 +436,11 @@ public final class ChainExecutor {
    * @throws StateUnavailableException if it must wait for a remote read
    */
   public boolean drain(BooleanSupplier shouldYield) {
-    return callInBlock(() -> drainOperators(shouldYield));
+    try {
+      return callInBlock(() -> drainOperators(shouldYield));
+    } finally {
+      chain.state.trimBuffers(); // Any number of tasks may now wait in the middle of a block.
+    }
   }
 
   private boolean drainOperators(BooleanSupplier shouldYield) {

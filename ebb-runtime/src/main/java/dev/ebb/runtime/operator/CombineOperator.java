@@ -37,13 +37,14 @@ final class CombineOperator extends Operator {
   /** The {@link EmitCheck} covers all records but those that an earlier combining stage merges. */
   private final boolean hasCheckedInputs;
 
-  private final Decoder decoder = Decoder.createCopying();
+  private final Decoder decoder;
   private final String bufferName;
   private final CombineGroups groups;
   private long flushTimeMs = Long.MAX_VALUE;
 
   CombineOperator(ChainContext chain, Stage stage, Stage.Combine combine) {
     super(chain, stage);
+    decoder = chain.state.getBuffers().createCopyingDecoder();
     this.combine = combine;
     codec = SelfDescribingCodec.enableWithin(stage.inputs().getFirst().codec());
     schema = codec.getSchema();

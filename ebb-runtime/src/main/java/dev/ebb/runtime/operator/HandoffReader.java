@@ -29,11 +29,11 @@ final class HandoffReader implements CallSite {
   private final int version;
   private final int linkIndex;
   private final HistoryDecoder<Object> earlierRecords;
-  private final Decoder decoder = new Decoder(Bytes.EMPTY);
+  private final Decoder decoder;
   private long callNumber;
 
   // The current record.
-  private byte[] array = new byte[0];
+  private byte[] array = Bytes.EMPTY.array();
   private int offset;
   private int length;
   private long position;
@@ -41,6 +41,7 @@ final class HandoffReader implements CallSite {
   HandoffReader(
       ChainContext chain, Edge edge, Operator target, Partitioner partitioner, int linkIndex) {
     this.chain = chain;
+    decoder = chain.state.getBuffers().createDecoder();
     this.edge = edge;
     this.target = target;
     this.partitioner = partitioner;
@@ -73,6 +74,10 @@ final class HandoffReader implements CallSite {
 
   void beginBlock() {
     callNumber = 0;
+  }
+
+  void finishBlock() {
+    array = Bytes.EMPTY.array();
   }
 
   @SuppressWarnings("ReferenceEquality")

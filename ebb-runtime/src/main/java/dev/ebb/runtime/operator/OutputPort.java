@@ -126,6 +126,11 @@ final class OutputPort {
     }
   }
 
+  /** Like {@link #measureRecord}, for all records that the call in progress has added. */
+  long measureLastCall() {
+    return Arrays.stream(records, sizeBeforeLastCall, size).mapToLong(this::measureRecord).sum();
+  }
+
   void discardBatch() {
     records = NO_RECORDS;
     size = 0;
@@ -201,7 +206,11 @@ final class OutputPort {
 
   private DryRun getDryRun() {
     if (dryRun == null) {
-      dryRun = chain.topology.callInForm(() -> new DryRun(routers.getFirst().getCodec()));
+      dryRun =
+          chain.topology.callInForm(
+              () ->
+                  new DryRun(
+                      routers.getFirst().getCodec(), chain.state.getBuffers().createEncoder()));
     }
     return dryRun;
   }

@@ -70,8 +70,9 @@ final class StageOutputs {
   void addRecord(OutputPort port, Object record, int keyIndex, long position, long callNumber) {
     port.checkRecord(record);
     unroutedCount++;
-    if (port.add(record, keyIndex, position, callNumber) > OutputLimit.UNMEASURED_RECORD_COUNT) {
-      limit.addRecord(record, port, callNumber);
+    int recordCount = port.add(record, keyIndex, position, callNumber);
+    if (recordCount > OutputLimit.UNMEASURED_RECORD_COUNT) {
+      limit.addRecord(record, port, callNumber, recordCount);
     }
   }
 

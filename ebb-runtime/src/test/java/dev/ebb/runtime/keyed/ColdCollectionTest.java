@@ -217,6 +217,32 @@ class ColdCollectionTest {
     assertThat(states.getWaitCount()).isBetween(1, MAX_WAIT_COUNT);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"removeRange", "clear", "getKeys"})
+  void loadsNoValuesOfASortedMapFor(String operation) {
+    List<String> mapKeys = createElements(8).subList(0, 5000);
+    String value = "x".repeat(5000);
+    openStage();
+    mapKeys.forEach(key -> runCall(state -> state.getHandle(SORTED).put(key, value)));
+    states.failOver(64 << 20);
+    openStage();
+
+    runCall(
+        state -> {
+          SortedMapState<String, String> map = state.getHandle(SORTED);
+          switch (operation) {
+            case "removeRange" -> map.removeRange("", "z");
+            case "clear" -> map.clear();
+            default -> {}
+          }
+          assertThat(map.getKeys()).isEqualTo(operation.equals("getKeys") ? mapKeys : List.of());
+        });
+
+    assertThat(states.getWaitCount()).isBetween(1, MAX_WAIT_COUNT);
+    assertThat(states.getState().getStore().getCachedBytes())
+        .isLessThan(mapKeys.size() * value.length() / 5);
+  }
+
   private static List<String> createElements(int length) {
     return IntStream.range(0, ELEMENT_COUNT).mapToObj(("%0" + length + "d")::formatted).toList();
   }

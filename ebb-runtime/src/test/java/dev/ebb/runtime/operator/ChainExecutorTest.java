@@ -1,7 +1,9 @@
 package dev.ebb.runtime.operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.ebb.api.Context;
 import dev.ebb.api.Format;
 import dev.ebb.api.KeyType;
 import dev.ebb.api.KeyedContext;
@@ -23,8 +25,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ChainExecutorTest {
   private static final ValueState.Descriptor<Integer> COUNT =
@@ -235,6 +240,27 @@ class ChainExecutorTest {
     runBlock(executor, 0, "word");
 
     assertThat(prefix.finishRecording()).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 8})
+  void endsACallWithFewLargeRecordsAmongOneInEach(int period) {
+    String largeWord = "x".repeat(8 << 20);
+    var largeCount = new AtomicInteger();
+    sinkWords(
+        words.flatMap(
+            "repeat",
+            (String word, Context<String> context) -> {
+              for (int index = 0; largeCount.get() < 20; index++) {
+                largeCount.addAndGet(index % period == 0 ? 1 : 0);
+                context.emit(index % period == 0 ? largeWord : word);
+              }
+            },
+            Codecs.STRING));
+
+    assertThatThrownBy(() -> runBlock(createExecutor(List.of()), 0, "small"))
+        .isInstanceOf(OutputLimit.ExceededError.class);
+    assertThat(largeCount).hasValue(16);
   }
 
   private static void sinkWords(Stream<String> stream) {

@@ -168,6 +168,10 @@ public final class CacheEntry {
     return spareBytes >= 0 && spareBytes <= Math.max(requiredSize, MAX_FREE_SPARE_BYTES);
   }
 
+  static boolean hasCapacity(long entry, int valueLength) {
+    return computeSize(getKeyLength(entry), valueLength, getLinkCount(entry)) <= getSize(entry);
+  }
+
   static void setValue(long entry, byte[] value, int offset, int length) {
     NativeMemory.setInt(entry + VALUE_LENGTH_OFFSET, length);
     if (length > 0) {

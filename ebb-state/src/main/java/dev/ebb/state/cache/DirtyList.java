@@ -9,7 +9,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
  * scan. See {@link ChangedEntries}.
  */
 final class DirtyList {
-  private static final int RETAINED_CAPACITY = 1 << 14;
+  private static final int RETAINED_CAPACITY = 512;
 
   private final SharedCache shared;
   private final LongArrayList entries = new LongArrayList();

@@ -2,6 +2,7 @@ package dev.ebb.state.cache;
 
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Encoder;
+import dev.ebb.api.codec.ScratchBuffers;
 import dev.ebb.state.KeyBatch;
 import dev.ebb.state.TaskStore;
 import dev.ebb.state.format.EntryCursor;
@@ -25,7 +26,8 @@ public final class TaskCache {
   private final UndoLog undoLog;
   private final Prefetcher prefetcher = new Prefetcher();
   private final EntryLinks links = new EntryLinks(prefetcher);
-  private Encoder reportedWrite = new Encoder();
+  private final ScratchBuffers buffers = new ScratchBuffers();
+  private final Encoder reportedWrite = buffers.createEncoder();
   private @Nullable HotEntryExport export;
   private @Nullable Consumer<Bytes> writeObserver;
   private int startedFlushCount;
@@ -38,7 +40,7 @@ public final class TaskCache {
     pages = new PageAllocator(shared, this);
     index = new HashIndex(shared.memory, shared.pageBytes, shared.hashSeed);
     dirty = new DirtyList(shared);
-    undoLog = new UndoLog(index, dirty);
+    undoLog = new UndoLog(index, dirty, buffers.createEncoder());
   }
 
   /** Returns the entry of {@code key} and counts the access, or returns {@link CacheEntry#NONE}. */
@@ -137,7 +139,8 @@ public final class TaskCache {
     long entry = find(key);
     if (entry == CacheEntry.NONE) {
       entry = insertDirty(key, length);
-    } else if (CacheEntry.canHold(entry, length)) {
+    } else if (CacheEntry.canHold(entry, length)
+        || (undoLog.hasReplacedManyBytes() && CacheEntry.hasCapacity(entry, length))) {
       prepareOverwrite(entry);
     } else {
       entry = resizeEntry(entry, key, length);
@@ -255,8 +258,10 @@ public final class TaskCache {
   }
 
   public void trimBuffers() {
-    undoLog.trimBuffers();
-    reportedWrite = new Encoder();
+    if (!isInTransaction()) {
+      buffers.releaseLargeArrays();
+      undoLog.trimRecords();
+    }
   }
 
   /** Frees all entries. */

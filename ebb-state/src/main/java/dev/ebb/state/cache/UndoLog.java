@@ -1,8 +1,12 @@
 package dev.ebb.state.cache;
 
 import dev.ebb.api.codec.Encoder;
+import dev.ebb.api.codec.ScratchBuffers;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** The writes of a transaction. It holds addresses, so no entry may move while it is not empty. */
 final class UndoLog {
@@ -10,17 +14,28 @@ final class UndoLog {
   private static final int RECORD_LONGS = 3;
 
   private static final int INITIAL_RECORD_COUNT = 16;
-  private static final int RETAINED_BYTES = 64 << 10;
+
+  /** A smaller transaction copies an entry again, which costs less than a set of the saved ones. */
+  private static final int MAX_UNINDEXED_BYTES = 32 << 10;
+
+  private static final long MAX_REPLACED_BYTES = 4 << 20;
 
   private final HashIndex index;
   private final DirtyList dirty;
+  private final Encoder oldValues;
   private long[] records = new long[INITIAL_RECORD_COUNT * RECORD_LONGS];
   private int end;
-  private Encoder oldValues = new Encoder();
+  private long replacedBytes;
 
-  UndoLog(HashIndex index, DirtyList dirty) {
+  /** The written entries of the records before {@link #indexedEnd}, in a large transaction. */
+  private @Nullable LongSet savedEntries;
+
+  private int indexedEnd;
+
+  UndoLog(HashIndex index, DirtyList dirty, Encoder oldValues) {
     this.index = index;
     this.dirty = dirty;
+    this.oldValues = oldValues;
   }
 
   /** Records that {@code entry} holds a key that was not cached. */
@@ -31,12 +46,18 @@ final class UndoLog {
   /** Records that {@code entry} is about to replace {@code previous}. */
   void recordReplace(long entry, long previous) {
     addRecord(entry, previous, CacheEntry.getState(previous), 0);
+    replacedBytes += CacheEntry.getSize(previous);
+  }
+
+  /** Returns whether entries should stop shrinking, as no replaced one is freed before the end. */
+  boolean hasReplacedManyBytes() {
+    return replacedBytes > MAX_REPLACED_BYTES;
   }
 
   /** Records that the value of {@code entry} is about to be overwritten in place. */
   void recordOverwrite(long entry) {
-    if (end > 0 && records[end - RECORD_LONGS] == entry) {
-      return; // Undoing the previous record also undoes this write.
+    if (end > 0 && (records[end - RECORD_LONGS] == entry || (isLarge() && isSaved(entry)))) {
+      return; // Undoing an earlier record also undoes this write.
     }
     addRecord(entry, entry, CacheEntry.getState(entry), CacheEntry.getValueLength(entry));
     CacheEntry.appendValue(entry, oldValues);
@@ -56,6 +77,11 @@ final class UndoLog {
   void clear() {
     end = 0;
     oldValues.clear();
+    replacedBytes = 0;
+    if (savedEntries != null) {
+      savedEntries = null;
+      indexedEnd = 0;
+    }
   }
 
   /** Undoes the writes, last first, so an entry that was clean is last in the dirty list. */
@@ -83,14 +109,28 @@ final class UndoLog {
         CacheEntry.setState(previous, state);
       }
     }
+    clear();
   }
 
-  /** Releases the buffers of an unusually large transaction that has ended. */
-  void trimBuffers() {
-    if (isEmpty() && records.length * Long.BYTES + oldValues.getArray().length > RETAINED_BYTES) {
+  /** Releases the records of a large transaction. The log must be empty. */
+  void trimRecords() {
+    if (records.length > ScratchBuffers.MAX_RETAINED_BYTES / Long.BYTES) {
       records = new long[INITIAL_RECORD_COUNT * RECORD_LONGS];
-      oldValues = new Encoder();
     }
+  }
+
+  private boolean isLarge() {
+    return (long) end * Long.BYTES + oldValues.getSize() > MAX_UNINDEXED_BYTES;
+  }
+
+  private boolean isSaved(long entry) {
+    if (savedEntries == null) {
+      savedEntries = new LongOpenHashSet();
+    }
+    for (; indexedEnd < end; indexedEnd += RECORD_LONGS) {
+      savedEntries.add(records[indexedEnd]);
+    }
+    return savedEntries.contains(entry);
   }
 
   private void restoreValue(long entry, int length) {

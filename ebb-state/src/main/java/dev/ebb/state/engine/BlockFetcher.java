@@ -38,6 +38,7 @@ final class BlockFetcher {
 
   private final StateServices services;
   private final RunSet runSet;
+  private final ReadBudget.Account account;
   private final Consumer<Run> onRemoteRead;
   private final Set<BlockId> awaitedBlocks = new HashSet<>();
   private final Set<PageId> awaitedPages = new HashSet<>();
@@ -63,9 +64,14 @@ final class BlockFetcher {
   private long maxFetchedBytes;
   private long tickCount;
 
-  BlockFetcher(StateServices services, RunSet runSet, Consumer<Run> onRemoteRead) {
+  BlockFetcher(
+      StateServices services,
+      RunSet runSet,
+      ReadBudget.Account account,
+      Consumer<Run> onRemoteRead) {
     this.services = services;
     this.runSet = runSet;
+    this.account = account;
     this.onRemoteRead = onRemoteRead;
   }
 
@@ -222,7 +228,7 @@ final class BlockFetcher {
     return awaitedBlocks.size() + awaitedPages.size();
   }
 
-  void onCommit() {
+  void onReadsEnded() {
     if (!unreadNeighbors.isEmpty()) {
       unreadNeighbors.clear();
       unreadNeighborBytes = 0;
@@ -269,6 +275,10 @@ final class BlockFetcher {
   }
 
   private void startFetch(Fetch fetch) {
+    account.startLoad(fetch.extent.getSizeBytes(), () -> readExtent(fetch));
+  }
+
+  private void readExtent(Fetch fetch) {
     if (fetch.extent.isLocal()) {
       services
           .readBatcher()
@@ -299,6 +309,7 @@ final class BlockFetcher {
     List<BlockId> blocks = listBlocks(fetch.extent);
     blocks.forEach(fetchesByBlock::remove);
     fetchCount--;
+    account.finishLoad(fetch.extent.getSizeBytes());
     if (result.isPresent() && !fetch.extent.run().isReleased) {
       fetch.onContent.accept(result.get());
       keepBlocks(fetch, blocks, result.get());
@@ -307,7 +318,7 @@ final class BlockFetcher {
     wakeWaitersIfIdle();
   }
 
-  private boolean isIdle() {
+  boolean isIdle() {
     return awaitedBlocks.isEmpty() && awaitedPages.isEmpty();
   }
 
@@ -329,9 +340,11 @@ final class BlockFetcher {
     List<BlockId> newBlocks = blocks.stream().filter(id -> !fetchedBlocks.containsKey(id)).toList();
     for (BlockId id : newBlocks) {
       // A slice would retain the whole extent.
-      Bytes copy = Bytes.wrap(fetch.extent.sliceBlock(content, id.block).toByteArray());
+      Bytes slice = fetch.extent.sliceBlock(content, id.block);
+      Bytes copy = slice.length() == slice.array().length ? slice : Bytes.wrap(slice.toByteArray());
       fetchedBlocks.put(id, new FetchedBlock(copy, tickCount));
       fetchedBytes += copy.length();
+      account.addBytes(copy.length());
     }
     int previousFetchCount = fetchCount;
     fetch.preloads.forEach(Runnable::run);
@@ -348,6 +361,8 @@ final class BlockFetcher {
   }
 
   private void dropBlock(BlockId id) {
-    fetchedBytes -= Objects.requireNonNull(fetchedBlocks.remove(id)).content().length();
+    int length = Objects.requireNonNull(fetchedBlocks.remove(id)).content().length();
+    fetchedBytes -= length;
+    account.addBytes(-length);
   }
 }

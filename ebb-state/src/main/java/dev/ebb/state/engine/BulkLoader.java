@@ -32,18 +32,24 @@ final class BulkLoader {
 
   private final CacheLoader loader;
   private final BlockFetcher fetcher;
+  private final ReadBudget.Account account;
   private final Consumer<Runnable> scheduler;
-  private final ArrayDeque<Request> requests = new ArrayDeque<>();
-  private final List<Request> unsortedRequests = new ArrayList<>();
+  private ArrayDeque<Request> requests = new ArrayDeque<>();
+  private List<Request> unsortedRequests = new ArrayList<>();
   private final List<Runnable> waiters = new ArrayList<>();
   private final Encoder key = new Encoder();
   private long admittedKeyCount;
   private long maxRetainedBytes;
 
   /** Creates a loader whose steps {@code scheduler} runs later, between transactions. */
-  BulkLoader(CacheLoader loader, BlockFetcher fetcher, Consumer<Runnable> scheduler) {
+  BulkLoader(
+      CacheLoader loader,
+      BlockFetcher fetcher,
+      ReadBudget.Account account,
+      Consumer<Runnable> scheduler) {
     this.loader = loader;
     this.fetcher = fetcher;
+    this.account = account;
     this.scheduler = scheduler;
   }
 
@@ -65,11 +71,15 @@ final class BulkLoader {
 
   /** Runs {@code action} once all reads are loaded, which may be at once. */
   void whenIdle(Runnable action) {
-    if (admittedKeyCount == 0) {
+    if (isIdle()) {
       action.run();
     } else {
       waiters.add(action);
     }
+  }
+
+  boolean isIdle() {
+    return admittedKeyCount == 0;
   }
 
   private void addRequest(Bytes bytes, @Nullable UnaryOperator<Bytes> referencedKeys) {
@@ -90,16 +100,23 @@ final class BulkLoader {
     }
     if (requests.isEmpty()) {
       admittedKeyCount = 0;
+      requests = new ArrayDeque<>(); // Their arrays never shrink.
+      unsortedRequests = new ArrayList<>();
       waiters.forEach(scheduler);
       waiters.clear();
       return;
     }
+    account.startLoad(/* byteCount= */ 0, this::loadWave);
+  }
+
+  private void loadWave() {
     fetcher.renewFetchBudget();
     int waveSize = Math.min(requests.size(), MAX_WAVE_KEYS);
     var missed = new ArrayDeque<Request>();
     for (int index = 0; index < waveSize; index++) {
       Request request = requests.removeFirst();
-      if (loader.getRetainedBytes() <= maxRetainedBytes && !tryLoadRequest(request)) {
+      if (loader.getRetainedBytes() <= maxRetainedBytes
+          && !(account.hasRoom(0) && tryLoadRequest(request))) {
         missed.push(request);
       }
     }
@@ -107,6 +124,7 @@ final class BulkLoader {
     if (missed.size() < waveSize) { // Otherwise a key may need all the blocks fetched so far.
       fetcher.releaseExcessBlocks();
     }
+    account.finishLoad(/* byteCount= */ 0);
     fetcher.whenIdle(() -> scheduler.accept(this::runWave));
   }
 

@@ -22,13 +22,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Brings entries from a task's runs into its cache. It never waits for the disk or the network. */
 final class CacheLoader {
+  /** What the objects of a retained value and its key take beside their content. */
+  private static final int RETAINED_OVERHEAD_BYTES = 128;
+
   private final StateServices services;
   private final MemoryManager memory;
   private final TaskCache cache;
   private final RunSet runSet;
   private final BlockFetcher fetcher;
+  private final ReadBudget.Account account;
   private final ReadAhead readAhead;
-  private final EntryCursor cursor = new EntryCursor();
   private final Encoder successor = new Encoder();
 
   /**
@@ -43,12 +46,14 @@ final class CacheLoader {
       MemoryManager memory,
       TaskCache cache,
       RunSet runSet,
-      BlockFetcher fetcher) {
+      BlockFetcher fetcher,
+      ReadBudget.Account account) {
     this.services = services;
     this.memory = memory;
     this.cache = cache;
     this.runSet = runSet;
     this.fetcher = fetcher;
+    this.account = account;
     readAhead = new ReadAhead(services.loop(), cache, runSet);
   }
 
@@ -96,7 +101,9 @@ final class CacheLoader {
       value = Optional.of(Bytes.wrap(content));
     }
     if (retainedValues.put(Bytes.wrap(key.toByteArray()), value) == null) {
-      retainedBytes += Math.max(length, 0);
+      int byteCount = RETAINED_OVERHEAD_BYTES + key.getSize() + Math.max(length, 0);
+      retainedBytes += byteCount;
+      account.addBytes(byteCount);
     }
     value.ifPresent(onValue);
     return true;
@@ -110,6 +117,7 @@ final class CacheLoader {
   void releaseRetainedValues() {
     if (!retainedValues.isEmpty()) {
       retainedValues = new HashMap<>();
+      account.addBytes(-retainedBytes);
       retainedBytes = 0;
     }
   }
@@ -167,6 +175,7 @@ final class CacheLoader {
           return CacheEntry.NONE;
         }
       }
+      var cursor = new EntryCursor();
       cursor.resetToBlock(content);
       if (cursor.seekKey(key.getArray(), 0, key.getSize())) {
         return cache.insertClean(

@@ -48,6 +48,7 @@ final class CachedTaskStore implements TaskStore, Flusher.Listener {
   private final StoreLayers layers;
   private final TaskCache cache;
   private final RunSet runSet;
+  private final ReadBudget.Account heldReads;
   private final BlockFetcher fetcher;
   private final CacheLoader loader;
   private final BulkLoader bulkLoader;
@@ -76,11 +77,15 @@ final class CachedTaskStore implements TaskStore, Flusher.Listener {
     runSet = layers.runSet();
     flusher = layers.flusher();
     this.services = services;
-    fetcher = new BlockFetcher(services, runSet, this::onRemoteRead);
-    loader = new CacheLoader(services, memory, cache, runSet, fetcher);
+    heldReads = services.readBudget().openAccount(this::isLoadingNothing, this::releaseReads);
+    fetcher = new BlockFetcher(services, runSet, heldReads, this::onRemoteRead);
+    loader = new CacheLoader(services, memory, cache, runSet, fetcher, heldReads);
     bulkLoader =
         new BulkLoader(
-            loader, fetcher, step -> services.parallelAccess().runOnLoop(() -> runLater(step)));
+            loader,
+            fetcher,
+            heldReads,
+            step -> services.parallelAccess().runOnLoop(() -> runLater(step)));
     merger = new Merger(services, runSet, flusher::getSettledExpiry, memory::getMergeBacklog);
     uploader = new Uploader(services, this::getUploadBacklog);
     uploads = services.uploadLimiter().openAccount(this::getWrittenBytes);
@@ -158,8 +163,8 @@ final class CachedTaskStore implements TaskStore, Flusher.Listener {
   public void commit() {
     cache.commit();
     repeatedReads.clear();
-    loader.releaseRetainedValues();
-    fetcher.onCommit();
+    releaseReads();
+    heldReads.onCommit();
     memory.enforceBudgetIfGrown();
   }
 
@@ -172,12 +177,24 @@ final class CachedTaskStore implements TaskStore, Flusher.Listener {
   public void rollback() {
     cache.rollback();
     repeatedReads.onRollback();
+    heldReads.expectRetry();
     memory.enforceBudgetIfGrown();
   }
 
   @Override
+  public void trimBuffers() {
+    cache.trimBuffers();
+  }
+
+  @Override
   public void whenReadsComplete(Runnable action) {
-    bulkLoader.whenIdle(() -> fetcher.whenIdle(() -> runLater(action)));
+    heldReads.onWaitStarted();
+    Runnable wake =
+        () -> {
+          heldReads.onWaitEnded();
+          action.run();
+        };
+    bulkLoader.whenIdle(() -> fetcher.whenIdle(() -> runLater(wake)));
   }
 
   @Override
@@ -473,11 +490,13 @@ final class CachedTaskStore implements TaskStore, Flusher.Listener {
 
   void setMaxFetchedBytes(long byteCount) {
     fetcher.setMaxFetchedBytes(byteCount);
+    heldReads.setShareBytes(byteCount);
   }
 
   void tick() {
     merger.tick();
     fetcher.dropIdleBlocks();
+    heldReads.tick();
     cache.trimBuffers();
   }
 
@@ -499,6 +518,15 @@ final class CachedTaskStore implements TaskStore, Flusher.Listener {
       loader.preloadSuccessor(key);
     }
     return entry;
+  }
+
+  private boolean isLoadingNothing() {
+    return fetcher.isIdle() && bulkLoader.isIdle();
+  }
+
+  private void releaseReads() {
+    loader.releaseRetainedValues();
+    fetcher.onReadsEnded();
   }
 
   private void finishCheckpoint(StoredState state, long flushedBytes) {
@@ -542,6 +570,7 @@ final class CachedTaskStore implements TaskStore, Flusher.Listener {
     merger.disable();
     uploader.close();
     uploads.close();
+    heldReads.close();
     workingSet.close();
     workingSetLoader.stopCaching();
     downloader.removeTask(runSet);

@@ -35,6 +35,7 @@ final class DeltaApplier implements DeltaStager.Target {
       }
       store.commit();
     }
+    store.trimBuffers();
   }
 
   @Override

@@ -17,6 +17,13 @@ record Extent(Run run, IndexPage page, int firstBlock, int endBlock) {
     return page.getRange(firstBlock, endBlock);
   }
 
+  int getSizeBytes() {
+    int lastBlock = endBlock - 1;
+    return page.getPosition(lastBlock)
+        + page.getBlockBytes(lastBlock)
+        - page.getPosition(firstBlock);
+  }
+
   /** Returns false for a released run, whose file may be deleted. */
   boolean isLocal() {
     return endBlock <= run.localBlockCount && !run.isReleased;

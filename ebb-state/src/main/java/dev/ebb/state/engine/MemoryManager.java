@@ -35,6 +35,11 @@ final class MemoryManager {
     maxPinnedBytes = cacheBytes / 2;
   }
 
+  /** Returns the size of the {@link ReadBudget}: 128 MiB, except in tests. */
+  static long getMaxReadBytes(int maxRunBytes) {
+    return Math.max(maxRunBytes / 2, 2 * MAX_FETCHED_BYTES);
+  }
+
   void addStore(CachedTaskStore store) {
     stores.add(store);
     divideFetchBudget();

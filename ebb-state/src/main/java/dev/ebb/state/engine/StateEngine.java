@@ -108,6 +108,7 @@ public final class StateEngine implements AutoCloseable {
             files,
             remoteReader,
             new ReadBatcher(loop, background),
+            new ReadBudget(loop, background, MemoryManager.getMaxReadBytes(maxRunBytes)),
             new IndexCache(loop, background, remoteReader, cache, indexLimits),
             new AsyncSemaphore(MAX_FLUSH_COUNT),
             new AsyncSemaphore(MAX_MERGE_COUNT),
@@ -246,6 +247,11 @@ public final class StateEngine implements AutoCloseable {
               result.complete(initializer.apply(store));
             });
     return result;
+  }
+
+  /** Returns the heap that the stores hold for the retries of missed reads. */
+  long getHeldReadBytes() {
+    return services.readBudget().getTotalBytes();
   }
 
   private void onTick() {

@@ -24,6 +24,7 @@ record StateServices(
     LocalFiles files,
     RemoteReader remoteReader,
     ReadBatcher readBatcher,
+    ReadBudget readBudget,
     IndexCache indexCache,
     AsyncSemaphore flushPermits,
     AsyncSemaphore mergePermits,

@@ -13,6 +13,7 @@ import dev.ebb.state.TaskStore;
 import dev.ebb.state.engine.TestCluster.Node;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 final class CacheTest {
@@ -120,5 +121,43 @@ final class CacheTest {
     assertThatThrownBy(() -> client.store.remove(key))
         .isInstanceOf(IllegalArgumentException.class)
         .hasMessageContaining("131072 bytes");
+  }
+
+  @Test
+  void transactionSavesEachEntryOnlyAFewTimes() {
+    client.putRange(0, 3, 1000);
+    var savedCount = new AtomicInteger();
+    Runnable writes =
+        () -> {
+          for (int index = 0; index < 30_000; index++) {
+            Bytes value = createValue(index, index == 15_000 ? 1500 : 1000);
+            client.store.put(encodeKey(index % 4), value.array(), 0, value.length());
+          }
+        };
+
+    writes.run();
+    client.store.rollback();
+    client.assertRange(0, 3, 1000);
+    assertThat(client.get(encodeKey(3))).isNull();
+
+    client.store.observeWrites(_ -> savedCount.incrementAndGet());
+    client.runTransaction(writes);
+    assertThat(savedCount).hasValueLessThan(100);
+    assertThat(client.get(encodeKey(3))).isEqualTo(createValue(29_999, 1000));
+  }
+
+  @Test
+  void transactionThatRemovesAndWritesOneValueReusesItsEntry() {
+    client.putRange(0, 1, 100_000);
+    Bytes value = createValue(1, 100_000);
+
+    for (int index = 0; index < 1000; index++) {
+      client.store.remove(encodeKey(0));
+      client.store.put(encodeKey(0), value.array(), 0, value.length());
+    }
+
+    assertThat(client.store.getCachedBytes()).isLessThan(8 << 20);
+    client.store.rollback();
+    client.assertRange(0, 1, 100_000);
   }
 }

@@ -151,7 +151,10 @@ public final class LogParts {
       long recordTag = part.readVarLong();
       Bytes encoded = part.readBytes();
       if (recordTag == tag) {
-        records.add(FORMAT.decodeContent(version, new Decoder(encoded)));
+        // The blocks are views of their array, which must not be that of other tasks' records too.
+        Bytes own =
+            encoded.length() < LARGE_RECORD_BYTES ? Bytes.wrap(encoded.toByteArray()) : encoded;
+        records.add(FORMAT.decodeContent(version, new Decoder(own)));
       }
     }
   }

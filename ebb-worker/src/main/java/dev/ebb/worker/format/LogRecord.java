@@ -25,6 +25,21 @@ public record LogRecord(List<Block> blocks, List<Checksums> checksums) {
       Revision revision,
       @Nullable BlockChangelog effects) {}
 
+  /** Returns the size of the blocks and their effects. */
+  public long getSizeBytes() {
+    long sizeBytes = blocks.stream().mapToLong(Block::getSizeBytes).sum();
+    for (Checksums each : checksums) {
+      BlockChangelog effects = each.effects;
+      if (effects != null) {
+        sizeBytes +=
+            (long) effects.writes().length()
+                + effects.handoffs().length()
+                + effects.messages().length();
+      }
+    }
+    return sizeBytes;
+  }
+
   public boolean isEmpty() {
     return blocks.isEmpty() && checksums.isEmpty();
   }

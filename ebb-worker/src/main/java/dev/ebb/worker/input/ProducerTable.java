@@ -58,6 +58,8 @@ public final class ProducerTable {
 
   private long evictedTimestampMs;
   private long nextOffset;
+  private int sourceCount;
+  private int maxResidentCount = MAX_PRODUCER_COUNT;
 
   public ProducerTable(TaskSnapshot snapshot, ProducerArchive archive) {
     this(snapshot.producers(), snapshot.nextIngressOffset(), archive);
@@ -72,6 +74,28 @@ public final class ProducerTable {
     evictedTimestampMs = producers.evictedTimestampMs();
     producers.positions().forEach(position -> positions.put(position.producerId(), position));
     maxId = positions.keySet().stream().reduce(Long.MIN_VALUE, Math::max);
+    sourceCount = (int) positions.keySet().stream().filter(ProducerTable::isSource).count();
+  }
+
+  /**
+   * Sets how many producers other than sources stay in memory. A verdict does not depend on where a
+   * position is, so the count is not logged, and a replay may have another.
+   */
+  public void setMaxResidentCount(int count) {
+    maxResidentCount = count;
+  }
+
+  /** Archives up to {@code maxCount} of the producers beyond {@link #setMaxResidentCount}. */
+  public void archiveExcessProducers(int maxCount, long nowMs) {
+    for (int count = 0; count < maxCount && hasExcessProducers(); count++) {
+      ProducerPosition idlest = findIdlestProducer();
+      // Its archived part would be replaced by a timestamp, which refuses more of a new epoch.
+      if (idlest.evictedTimestampMs() == ProducerPosition.UNREAD_ARCHIVE
+          && positions.size() <= MAX_PRODUCER_COUNT) {
+        return;
+      }
+      archiveProducer(idlest, nowMs);
+    }
   }
 
   /**
@@ -84,10 +108,7 @@ public final class ProducerTable {
       return Verdict.NEXT;
     }
     ProducerPosition position = findPosition(batch.producerId());
-    if (position == null
-        && isSource(batch.producerId())
-        && positions.keySet().stream().filter(ProducerTable::isSource).count()
-            >= MAX_SOURCE_COUNT) {
+    if (position == null && isSource(batch.producerId()) && sourceCount >= MAX_SOURCE_COUNT) {
       return Verdict.POSSIBLE_DUPLICATE;
     }
     if (batch.recordCount() == 0) {
@@ -165,6 +186,7 @@ public final class ProducerTable {
       ProducerPosition position = positions.get(batch.producerId());
       if (position == null) {
         position = createPosition(batch);
+        sourceCount += isSource(batch.producerId()) ? 1 : 0;
         if (batch.baseSequence() != 0) {
           position = tryReadArchive(position.withEvictedTimestamp(ProducerPosition.UNREAD_ARCHIVE));
         }
@@ -175,10 +197,8 @@ public final class ProducerTable {
       maxId = Math.max(maxId, batch.producerId());
     }
     nextOffset += batch.recordCount();
-    if (positions.size() > MAX_PRODUCER_COUNT) {
-      archiveIdlestProducer(input.originTimeMs());
-    }
-    trimQueue.trimEntries(input.originTimeMs(), this::trimEntry);
+    archiveExcessProducers(/* maxCount= */ 2, input.originTimeMs());
+    trimQueue.trimEntries(input.originTimeMs(), entry -> trimEntry(entry, input.originTimeMs()));
   }
 
   private void archiveLastRecord(Input.Produced input, RecordFingerprint record) {
@@ -188,8 +208,11 @@ public final class ProducerTable {
     trimQueue.addEntry(ArchiveEntry.ofLastRecord(producerId, epoch, record), input.originTimeMs());
   }
 
-  /** Replaces an entry of the archive by a bound on timestamps. */
-  private void trimEntry(ArchiveEntry entry) {
+  /**
+   * Replaces an entry of the archive by a bound on timestamps. A position stays if it has changed
+   * since, or if the task has at most {@link #MAX_PRODUCER_COUNT}.
+   */
+  private void trimEntry(ArchiveEntry entry, long nowMs) {
     ProducerPosition position = findPosition(entry.producerId());
     if (entry.lastRecord() != null) {
       archive.removeEntry(entry);
@@ -199,11 +222,14 @@ public final class ProducerTable {
         raiseEvictedTimestamp(position, entry.timestampMs());
       }
     } else if (position != null
+        && trimQueue.size() + maxResidentCount > MAX_PRODUCER_COUNT
         && !positions.containsKey(entry.producerId())
         && position.epoch() == entry.epoch()
         && position.nextSequence() == entry.nextSequence()) {
       archive.removeEntry(entry);
       extendTrimmedBound(ArchiveEntry.ofPosition(position));
+    } else if (position != null) {
+      trimQueue.addEntry(ArchiveEntry.ofPosition(position), nowMs);
     }
   }
 
@@ -219,20 +245,39 @@ public final class ProducerTable {
     }
   }
 
-  private void archiveIdlestProducer(long nowMs) {
-    ProducerPosition idlest =
-        positions.values().stream()
-            .filter(each -> !isSource(each.producerId()) && each.producerId() != maxId)
-            .findFirst()
-            .map(this::tryReadArchive)
-            .orElseThrow();
-    if (idlest.evictedTimestampMs() == ProducerPosition.UNREAD_ARCHIVE) {
-      idlest = idlest.withEvictedTimestamp(evictedTimestampMs);
+  private boolean hasExcessProducers() {
+    return positions.size() > MAX_PRODUCER_COUNT
+        || positions.size() - sourceCount > maxResidentCount;
+  }
+
+  private ProducerPosition findIdlestProducer() {
+    return positions.values().stream()
+        .filter(each -> !isSource(each.producerId()) && each.producerId() != maxId)
+        .findFirst()
+        .map(this::tryReadArchive)
+        .orElseThrow();
+  }
+
+  private void archiveProducer(ProducerPosition position, long nowMs) {
+    ProducerPosition archived =
+        position.evictedTimestampMs() == ProducerPosition.UNREAD_ARCHIVE
+            ? position.withEvictedTimestamp(evictedTimestampMs)
+            : position;
+    // Producers that take turns in memory would otherwise add an entry with each batch.
+    if (!isKnownToBeArchived(archived.producerId())) {
+      trimQueue.addEntry(ArchiveEntry.ofPosition(archived), nowMs);
     }
-    positions.remove(idlest.producerId());
-    archive.storePosition(idlest);
-    trimQueue.addEntry(ArchiveEntry.ofPosition(idlest), nowMs);
-    evictedTimestampMs = Math.max(evictedTimestampMs, idlest.getMaxTimestampMs());
+    positions.remove(archived.producerId());
+    archive.storePosition(archived);
+    evictedTimestampMs = Math.max(evictedTimestampMs, archived.getMaxTimestampMs());
+  }
+
+  private boolean isKnownToBeArchived(long producerId) {
+    try {
+      return archive.findPosition(producerId) != null;
+    } catch (StateUnavailableException _) {
+      return false;
+    }
   }
 
   /** Returns the offset of a duplicate's original, or -1 if that is no longer listed. */

@@ -55,6 +55,7 @@ final class SpilledBlocks {
     }
     state.remove();
     state.getStore().commit();
+    state.trimBuffers();
     range = range.removeFirst(block);
     return block;
   }
@@ -66,6 +67,7 @@ final class SpilledBlocks {
     }
     selectBlock(block.number()).put(CODEC, block);
     state.getStore().commit();
+    state.trimBuffers();
     range = range.addLast(block);
     return true;
   }

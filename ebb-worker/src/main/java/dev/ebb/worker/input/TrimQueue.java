@@ -46,6 +46,10 @@ final class TrimQueue {
     }
   }
 
+  long size() {
+    return endIndex - headIndex;
+  }
+
   TrimProgress takeSnapshot(TrimProgress.Bound bound) {
     return new TrimProgress(headIndex, endIndex, bound);
   }

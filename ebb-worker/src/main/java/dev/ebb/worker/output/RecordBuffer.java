@@ -8,7 +8,8 @@ import dev.ebb.api.codec.Encoder;
  * The encoded records that the current block has sent to one destination, each after its length.
  */
 public final class RecordBuffer {
-  private static final int MAX_RETAINED_BYTES = 64 << 10;
+  /** The array leaves with the records, and the next starts at about their size, up to this. */
+  private static final int MAX_INITIAL_BYTES = 64 << 10;
 
   /** Receives consecutive records. */
   @FunctionalInterface
@@ -16,10 +17,14 @@ public final class RecordBuffer {
     void accept(int recordCount, Bytes records);
   }
 
-  private Encoder buffer = new Encoder();
+  private Encoder buffer = new Encoder(0);
+  private int nextCapacity;
   private int recordCount;
 
   public void append(Encoder record) {
+    if (recordCount == 0) {
+      buffer = new Encoder(nextCapacity);
+    }
     buffer.writeVarLong(record.getSize());
     buffer.writeRaw(record.getArray(), 0, record.getSize());
     recordCount++;
@@ -31,12 +36,10 @@ public final class RecordBuffer {
 
   /** Empties the buffer into runs that exceed {@code runBytes} by at most one record. */
   public void drain(int runBytes, RunConsumer consumer) {
-    splitIntoRuns(Bytes.wrap(buffer.toByteArray()), recordCount, runBytes, consumer);
+    splitIntoRuns(buffer.asBytes(), recordCount, runBytes, consumer);
     recordCount = 0;
-    if (buffer.getArray().length > MAX_RETAINED_BYTES) {
-      buffer = new Encoder();
-    }
-    buffer.clear();
+    nextCapacity = Math.min(buffer.getSize() + buffer.getSize() / 4, MAX_INITIAL_BYTES);
+    buffer = new Encoder(0);
   }
 
   /** Like {@link #drain}. No two runs share an array, so that each is freed by itself. */

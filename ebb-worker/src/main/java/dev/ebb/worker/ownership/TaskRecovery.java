@@ -9,9 +9,7 @@ import dev.ebb.cluster.metadata.Ownership;
 import dev.ebb.cluster.metadata.RecoveryOverride;
 import dev.ebb.cluster.metadata.TaskFaults;
 import dev.ebb.log.recovery.LogReader;
-import dev.ebb.log.recovery.PrefetchBudget;
 import dev.ebb.log.recovery.PrefetchingReader;
-import dev.ebb.log.recovery.RecoveryConnections;
 import dev.ebb.state.TaskStore;
 import dev.ebb.worker.format.LogParts;
 import dev.ebb.worker.format.LogRecord;
@@ -44,6 +42,9 @@ final class TaskRecovery implements AutoCloseable {
   /** A recovery that lasts longer is taken to wait, for an operator or for another task. */
   private static final Duration MIN_WAIT_DURATION = Duration.ofSeconds(10);
 
+  /** A task that has waited for its store at this many polls no longer delays the others' reads. */
+  private static final int MAX_STORE_WAIT_POLL_COUNT = 20;
+
   /** Learns of a recovery's progress. */
   interface Listener {
     /** Receives the task, which is still to replay. */
@@ -58,8 +59,7 @@ final class TaskRecovery implements AutoCloseable {
 
   private final Route route;
   private final WorkerServices worker;
-  private final RecoveryConnections logConnections;
-  private final PrefetchBudget prefetchBudget;
+  private final RecoveryReads logReads;
   private final Promotion.Source standbys;
   private final Listener listener;
   private @Nullable PrefetchingReader reader;
@@ -81,19 +81,19 @@ final class TaskRecovery implements AutoCloseable {
   private long loadMs;
   private long logReadMs;
   private long pollCount;
+  private long unreplayedBytes;
+  private int storeWaitPollCount;
 
   TaskRecovery(
       Route route,
       WorkerServices worker,
-      RecoveryConnections logConnections,
-      PrefetchBudget prefetchBudget,
+      RecoveryReads logReads,
       Promotion.Source standbys,
       Listener listener) {
     this.standbys = standbys;
     this.route = route;
     this.worker = worker;
-    this.logConnections = logConnections;
-    this.prefetchBudget = prefetchBudget;
+    this.logReads = logReads;
     this.listener = listener;
     startNanos = worker.loop().getNanoTime();
   }
@@ -171,6 +171,7 @@ final class TaskRecovery implements AutoCloseable {
       loadedTask.close();
     }
     isClosed = true;
+    setUnreplayedBytes(0);
     opening.cancel(false);
     if (poller != null) {
       poller.cancel();
@@ -181,6 +182,9 @@ final class TaskRecovery implements AutoCloseable {
   }
 
   private void poll() {
+    if (unreplayedBytes > 0 && loadedTask != null) {
+      releaseReadsIfBlocked(loadedTask);
+    }
     boolean isWaitingForLog = reader != null && !reader.describeWait().isEmpty();
     if (loadedTask != null && loadedTask.isServing() && !loadedTask.isHalted()) {
       if (findTransientState() == null) {
@@ -202,6 +206,21 @@ final class TaskRecovery implements AutoCloseable {
             || (loadedTask != null && loadedTask.isStopped()))) {
       readOwnership();
     }
+  }
+
+  /** A blocked task may wait for another one, whose recovery needs to read. */
+  private void releaseReadsIfBlocked(Task task) {
+    if (task.canProcess()) {
+      storeWaitPollCount = 0;
+    } else if (!task.isWaitingForStore() || ++storeWaitPollCount > MAX_STORE_WAIT_POLL_COUNT) {
+      setUnreplayedBytes(0);
+    }
+  }
+
+  private void setUnreplayedBytes(long byteCount) {
+    logReads.addUnreplayedBytes(byteCount - unreplayedBytes);
+    unreplayedBytes = byteCount;
+    storeWaitPollCount = 0;
   }
 
   private void readOwnership() {
@@ -341,7 +360,9 @@ final class TaskRecovery implements AutoCloseable {
   private void startReading(List<LogRange> ranges) {
     reader =
         new PrefetchingReader(
-            worker.loop(), prefetchBudget, ranges.stream().map(this::createReader).toList());
+            worker.loop(),
+            logReads.getPrefetchBudget(),
+            ranges.stream().map(this::createReader).toList());
   }
 
   private void whenOpened(Consumer<TaskStore> onOpened, Runnable onFailure) {
@@ -389,11 +410,16 @@ final class TaskRecovery implements AutoCloseable {
 
   private LogReader createReader(LogRange range) {
     return new LogReader(
-        worker.loop(), logConnections, worker.control(), range, LogParts.getTag(route.task()));
+        worker.loop(),
+        logReads.getConnections(),
+        worker.control(),
+        range,
+        LogParts.getTag(route.task()));
   }
 
   private void readBlocks(Task task) {
     long startMs = getElapsedMs();
+    setUnreplayedBytes(0);
     whenSucceeded(
         Objects.requireNonNull(reader).readNext(),
         payloads -> {
@@ -405,6 +431,7 @@ final class TaskRecovery implements AutoCloseable {
             }
           } else {
             List<LogRecord> records = LogParts.decodeRecords(task.getId(), payloads);
+            setUnreplayedBytes(records.stream().mapToLong(LogRecord::getSizeBytes).sum());
             task.getReplay().addRecords(records, () -> readBlocks(task));
           }
         });

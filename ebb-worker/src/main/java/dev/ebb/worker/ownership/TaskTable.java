@@ -7,7 +7,6 @@ import dev.ebb.cluster.control.Route;
 import dev.ebb.cluster.control.TaskReport;
 import dev.ebb.cluster.metadata.Command;
 import dev.ebb.cluster.metadata.Command.AdvanceOpenRanges.TaskEpoch;
-import dev.ebb.log.recovery.PrefetchBudget;
 import dev.ebb.log.recovery.RecoveryConnections;
 import dev.ebb.worker.task.Task;
 import dev.ebb.worker.task.TaskTicks;
@@ -33,16 +32,13 @@ public final class TaskTable implements AutoCloseable {
 
   private static final long RANGE_ADVANCE_INTERVAL_NANOS = Duration.ofSeconds(5).toNanos();
 
-  private static final long MAX_PREFETCHED_BYTES = 64 << 20;
-
   /** With more tasks, the nearly idle ones take turns at being measured. */
   private static final int MEASURED_TASKS_PER_REPORT = 128;
 
   private static final int MAX_REPORT_PERIOD = 8;
 
   private final WorkerServices worker;
-  private final RecoveryConnections logConnections;
-  private final PrefetchBudget prefetchBudget = new PrefetchBudget(MAX_PREFETCHED_BYTES);
+  private final RecoveryReads logReads;
   private final Map<TaskId, OwnedTask> tasks = new LinkedHashMap<>();
   private final Map<TaskId, TaskRecovery> recoveries = new LinkedHashMap<>();
   private final Map<TaskId, TaskRecovery> speculativeRecoveries = new LinkedHashMap<>();
@@ -57,7 +53,8 @@ public final class TaskTable implements AutoCloseable {
 
   public TaskTable(WorkerServices worker, Duration checkpointInterval) {
     this.worker = worker;
-    logConnections = RecoveryConnections.createBounded(worker.loop(), worker.network());
+    logReads =
+        new RecoveryReads(RecoveryConnections.createBounded(worker.loop(), worker.network()));
     ticks = new TaskTicks(worker.taskServices());
     checkpoints = new CheckpointScheduler(worker, checkpointInterval, tasks::containsKey);
     rangeAdvanceNanos = worker.loop().getNanoTime();
@@ -319,8 +316,7 @@ public final class TaskTable implements AutoCloseable {
     return new TaskRecovery(
         route,
         worker,
-        logConnections,
-        prefetchBudget,
+        logReads,
         standbys,
         new TaskRecovery.Listener() {
           @Override

@@ -2,7 +2,7 @@ package dev.ebb.worker.task;
 
 import dev.ebb.runtime.operator.BoundedOutput;
 
-/** Divides a worker's heap budget for queued records among its tasks. */
+/** Divides a worker's heap budget for queued records and producers among its tasks. */
 public final class BufferLimits {
   private static final long WORKER_INBOX_BYTES = 32 << 20;
   private static final long WORKER_OUTBOX_BYTES = 48 << 20;
@@ -14,13 +14,22 @@ public final class BufferLimits {
 
   private static final long MAX_OUTBOX_BYTES = 4 << 20;
 
+  /** A position takes about 550 bytes, and is part of each snapshot. */
+  private static final int WORKER_PRODUCER_COUNT = 32_768;
+
+  private static final int MIN_TASK_PRODUCER_COUNT = 16;
+
   private final ReplayBudget replayBudget = new ReplayBudget();
+  private final SampleBudget sampleBudget = new SampleBudget();
   private long inboxBytes = MAX_INBOX_BYTES;
   private long outboxBytes = MAX_OUTBOX_BYTES;
+  private int residentProducerCount = WORKER_PRODUCER_COUNT;
   private int blockOutputBytes = BoundedOutput.MAX_BLOCK_BYTES;
 
   public void setTaskCount(int taskCount) {
     int shareCount = Math.max(1, taskCount);
+    sampleBudget.setTaskCount(shareCount);
+    residentProducerCount = Math.max(WORKER_PRODUCER_COUNT / shareCount, MIN_TASK_PRODUCER_COUNT);
     inboxBytes = Math.clamp(WORKER_INBOX_BYTES / shareCount, MIN_TASK_BYTES, MAX_INBOX_BYTES);
     outboxBytes = Math.clamp(WORKER_OUTBOX_BYTES / shareCount, MIN_TASK_BYTES, MAX_OUTBOX_BYTES);
     blockOutputBytes =
@@ -32,6 +41,15 @@ public final class BufferLimits {
 
   ReplayBudget getReplayBudget() {
     return replayBudget;
+  }
+
+  SampleBudget getSampleBudget() {
+    return sampleBudget;
+  }
+
+  /** Returns how many producers' positions a task keeps on the heap. */
+  int getResidentProducerCount() {
+    return residentProducerCount;
   }
 
   long getInboxBytes() {

@@ -19,6 +19,7 @@ import dev.ebb.worker.format.TaskSnapshot;
 import dev.ebb.worker.input.BacklogLimit;
 import dev.ebb.worker.input.Inbox;
 import dev.ebb.worker.input.InputPositions;
+import dev.ebb.worker.input.ProducerTable;
 import dev.ebb.worker.output.Outbox;
 import dev.ebb.worker.output.OutputPartition;
 import dev.ebb.worker.task.TaskLifecycle.Phase;
@@ -41,6 +42,8 @@ public final class Task implements AdmittingTask {
   private static final long MAX_SLEEP_MS = 10_000;
 
   private static final long MAX_DEFERRED_EXECUTION_NANOS = Duration.ofMillis(5).toNanos();
+
+  private static final int MAX_ARCHIVED_PRODUCERS_PER_TICK = 256;
 
   private final TaskId id;
   private final TaskServices services;
@@ -87,6 +90,7 @@ public final class Task implements AdmittingTask {
     lifecycle = new TaskLifecycle(id);
     state = new TaskState(store, snapshot.tableNames(), snapshot.stateSchemas());
     positions = new InputPositions(snapshot, new StoredProducers(state));
+    positions.getProducers().setMaxResidentCount(services.limits().getResidentProducerCount());
     tracer = services.tracer().createTaskTracer(id);
     inbox = new Inbox(snapshot, state);
     spill =
@@ -276,6 +280,7 @@ public final class Task implements AdmittingTask {
   /** Prepares for a group commit: retries waiting batches, and logs the time if a timer is due. */
   void tick(long nowMs) {
     wakeUp();
+    limitResidentProducers(nowMs);
     ingress.advance();
     calls.advance();
     if (watermarks.getRequiredVersion() > getVersion() && isRunning()) {
@@ -336,6 +341,15 @@ public final class Task implements AdmittingTask {
         backlogLimit.recordQueueDelay(0, skippedTickMs);
         skippedTickMs = 0;
       }
+    }
+  }
+
+  /** A task's share shrinks when its worker gets more tasks. */
+  private void limitResidentProducers(long nowMs) {
+    ProducerTable producers = positions.getProducers();
+    producers.setMaxResidentCount(services.limits().getResidentProducerCount());
+    if (isRunning() && getStore().isWritable()) {
+      producers.archiveExcessProducers(MAX_ARCHIVED_PRODUCERS_PER_TICK, nowMs);
     }
   }
 

@@ -31,8 +31,8 @@ final class TaskExecution implements ScheduledTask {
   private final Replay replay;
   private final ExecutorBinding binding;
   private final BlockRunner runner;
+  private final SampleBudget.Slot sample;
   private int version;
-  private @Nullable Block sampleBlock;
   private long executionNanos;
   private long blockExecutionNanos;
   private long nanosSinceSlowTurn = SLOW_TURN_NANOS;
@@ -53,6 +53,7 @@ final class TaskExecution implements ScheduledTask {
     scheduler = services.scheduler();
     outboxLimitBytes = services.limits()::getOutboxBytes;
     replay = task.getReplay();
+    sample = services.limits().getSampleBudget().createSlot();
     version = services.versions().getLayout().version();
     runner = new BlockRunner(task, services, state, inbox, this::isBoundFor);
   }
@@ -123,7 +124,7 @@ final class TaskExecution implements ScheduledTask {
         && !block.isParsed()
         && getCallGuard().listSkippedCalls().isEmpty()
         && runner.getBlockAgeNanos() < MAX_SAMPLE_NANOS) {
-      sampleBlock = block;
+      sample.offerBlock(block);
     }
     finishedBlockCount++;
     blockExecutionNanos = 0;
@@ -131,6 +132,7 @@ final class TaskExecution implements ScheduledTask {
   }
 
   @Nullable BlockSample getSample() {
+    Block sampleBlock = sample.getBlock();
     return sampleBlock == null
         ? null
         : new BlockSample(
@@ -231,6 +233,7 @@ final class TaskExecution implements ScheduledTask {
   void close() {
     setLeaving(false);
     runner.releaseReplayBudget();
+    sample.clear();
   }
 
   @Override

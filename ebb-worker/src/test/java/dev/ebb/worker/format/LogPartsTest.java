@@ -37,6 +37,18 @@ class LogPartsTest {
   }
 
   @Test
+  void decodedRecordDoesNotRetainItsSharedPart() {
+    List<TaskId> tasks = IntStream.range(0, 8).mapToObj(shard -> new TaskId(1, shard)).toList();
+    tasks.forEach(task -> logParts.addRecord(task, createRecord(task)));
+    List<Bytes> payloads = logParts.takeParts().stream().map(LogPart::payload).toList();
+
+    LogRecord record = LogParts.decodeRecords(tasks.getFirst(), payloads).getFirst();
+
+    Bytes payload = record.blocks().getFirst().inputs().getFirst().payload();
+    assertThat(payload.array().length).isLessThan(2 * (int) record.getSizeBytes());
+  }
+
+  @Test
   void keepsProducerBatchesWhoseDifferencesOverflow() {
     var task = new TaskId(0, 0);
     var kafkaBatch =

@@ -12,9 +12,12 @@ import dev.ebb.worker.format.ProducerPosition;
 import dev.ebb.worker.format.TaskSnapshot;
 import dev.ebb.worker.input.ProducerTable.Verdict;
 import dev.ebb.worker.task.StoredProducers;
+import dev.ebb.worker.topic.ProduceResult;
 import dev.ebb.worker.topic.ProducerBatch;
 import dev.ebb.worker.topic.RecordFingerprint;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -126,6 +129,83 @@ class ProducerHistoryTest {
     assertThat(classifyBatch(createBatch(1, 1, 0, "new", nowMs))).isEqualTo(Verdict.NEXT);
   }
 
+  @Test
+  void givesTheSameVerdictsWithFewProducersInMemory() {
+    var reference = new ProducerTable(TaskSnapshot.EMPTY, new ColdArchive());
+    table.setMaxResidentCount(2);
+    var random = new Random(1);
+    var sent = new ArrayList<ProducerBatch>();
+    int[] epochs = new int[20];
+    int[] sequences = new int[epochs.length];
+    for (int step = 0; step < 20_000; step++) {
+      int id = random.nextInt(epochs.length);
+      int choice = sent.isEmpty() ? 0 : random.nextInt(100);
+      ProducerBatch earlier =
+          choice == 0 ? null : sent.get(Math.max(0, sent.size() - 1 - random.nextInt(1000)));
+      ProducerBatch batch;
+      if (choice < 70) {
+        batch = createBatch(id, epochs[id], sequences[id], "value" + step, TIMESTAMP_MS);
+      } else if (choice < 90) {
+        batch = earlier;
+      } else if (choice < 95) {
+        batch = createBatch(id, epochs[id], sequences[id] + 1, "gap", TIMESTAMP_MS);
+      } else {
+        id = (int) earlier.producerId();
+        String value =
+            choice < 99
+                ? decodeBatch(earlier.payload()).getFirst().value().decodeUtf8()
+                : "new" + step;
+        batch = createBatch(id, epochs[id] + 1, 0, value, TIMESTAMP_MS);
+      }
+      Verdict expected = reference.classify(batch, ProducerHistoryTest::decodeBatch);
+
+      assertThat(classifyBatch(batch)).as("step %d", step).isEqualTo(expected);
+      ProduceResult expectedResult = reference.createResult(batch, expected);
+      // A position that was joined with its archived part may list more offsets.
+      if (!expectedResult.equals(new ProduceResult.Acknowledged(-1))) {
+        assertThat(table.createResult(batch, expected)).isEqualTo(expectedResult);
+      }
+      if (expected == Verdict.NEXT) {
+        reference.advance(new Input.Produced(batch, nowMs));
+        archive.isCold = random.nextInt(4) == 0; // As in a replay.
+        admitBatch(batch);
+        archive.isCold = false;
+        sent.add(batch);
+        epochs[(int) batch.producerId()] = batch.producerEpoch();
+        sequences[(int) batch.producerId()] = batch.getEndSequence();
+      }
+    }
+    assertThat(table.takeSnapshot().positions()).hasSizeLessThan(epochs.length / 2);
+  }
+
+  @Test
+  void queuesAProducerOnceHoweverOftenItIsArchived() {
+    table.setMaxResidentCount(2);
+    for (int sequence = 0; sequence < 20; sequence++) {
+      for (int id = 0; id < 10; id++) {
+        admitBatch(createBatch(id, 0, sequence, "value", TIMESTAMP_MS));
+      }
+    }
+
+    assertThat(table.takeSnapshot().getTrim().endIndex()).isLessThanOrEqualTo(10);
+  }
+
+  @Test
+  void trimsByTheCountOfAllProducersAndNotOfThoseInMemory() {
+    table.setMaxResidentCount(2);
+    admitBatch(createBatch(1, 0, 0, "first", TIMESTAMP_MS));
+    admitOtherProducers(10);
+    admitBatch(createBatch(1, 0, 1, "second", TIMESTAMP_MS));
+
+    passRetention();
+    passRetention();
+    assertThat(archive.findPosition(1)).isNotNull();
+
+    admitOtherProducers(ProducerTable.MAX_PRODUCER_COUNT);
+    passRetention();
+    assertThat(archive.findPosition(1)).isNull();
+  }
+
   private void passRetention() {
     nowMs += TrimQueue.RETENTION.toMillis();
     admitOtherProducers(100);
@@ -152,7 +232,11 @@ class ProducerHistoryTest {
   }
 
   private Verdict classifyBatch(ProducerBatch batch) {
-    return table.classify(batch, payload -> List.of(Message.CODEC.decode(new Decoder(payload))));
+    return table.classify(batch, ProducerHistoryTest::decodeBatch);
+  }
+
+  private static List<Message> decodeBatch(Bytes payload) {
+    return List.of(Message.CODEC.decode(new Decoder(payload)));
   }
 
   /** Each sequence number has a connection of its own. */
