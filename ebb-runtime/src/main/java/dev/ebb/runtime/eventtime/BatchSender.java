@@ -7,7 +7,7 @@ import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.api.codec.RevisionCodec;
-import dev.ebb.api.compat.FeatureLevel;
+import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.api.compat.Revision;
 import dev.ebb.api.compat.Since;
 import java.util.List;
@@ -76,7 +76,7 @@ public sealed interface BatchSender permits SourceReport, BatchSender.Producer {
       case Producer producer -> {
         Codecs.LONG.encode(Producer.MARKER, encoder);
         Producer.CODEC.encode(producer, encoder);
-        if (!FeatureLevel.getWritten().isBefore(Revision.V5)) {
+        if (!ReplayRules.ASSUMED_CATCH_UP_RATE.isActive()) {
           Codecs.INT.encode(producer.recordCount, encoder);
         }
       }
