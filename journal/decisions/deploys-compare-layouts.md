@@ -28,7 +28,7 @@ loops and helper methods need no case of their own. The outline stores the liter
 a descriptor's constructor. The first version matched calls by their class, and so could not follow an override.
 
 It errs in both directions. Rewriting `"a-" + x` as `"a-%s".formatted(x)` needs the flag although no name changes. It misses a change in the
-part that comes from records, and an expression that keeps all its constants and combines them differently.
+part that comes from records, and an expression that keeps all its constants and combines them differently. [Whole expressions](../bugs/deploys/recombined-state-name.md) have since replaced the constants.
 
 ## The context class loader
 

@@ -5,7 +5,7 @@
 - **Cause.** The eight synthetic records had only small numbers and plain names, and nulls in nested JSON.
 - **Fix.** `SelectorComparison` runs both versions' selectors on 5,000 records, with the constants of both jars and their parameters, and texts that a normalization changes. It compares keys' bytes too.
 - **Rejected.** Refusing any change of a selector's bytecode: an added subtype changes a switch, and the flag would then turn off the check on real inputs.
-- **Remains.** An earlier stage that changes the key of rare records is seen only if a recent input has one. Whether two programs agree on all inputs is undecidable, and running both versions for good would double the work.
+- **Remains.** An earlier stage that changes the key of rare records is seen only if a recent input has one. Whether two programs agree on all inputs is undecidable, and running both versions for good would double the work. See also [deferred outputs](key-change-in-deferred-output.md).
 - **Test.** `StageChangesIT`. `DeployTest` shows what remains.
 - **Cost.** The command runs the earlier selectors for up to 2 s per `keyBy`, and the new ones on the same records. A selector that differs only for values that never occur needs the flag.
 

@@ -332,6 +332,11 @@ public final class LayoutComparison {
         }
       }
     }
+    for (Change change :
+        new SchemaConversion(before.getLatest(), after.getLatest()).getValueChanges()) {
+      changes.remove(new Change(Severity.COMPATIBLE, change.description()).withSubject(subject));
+      changes.add(change.withSubject(subject));
+    }
   }
 
   private void addChange(Severity severity, String description) {

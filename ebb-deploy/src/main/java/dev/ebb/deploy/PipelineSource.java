@@ -113,7 +113,7 @@ public record PipelineSource(
     return new Draft(
         definition.deployment.withLayout(RestoredFields.addCatalog(layout, catalog, catalogHash)),
         contents,
-        changes);
+        changes.stream().distinct().toList());
   }
 
   private Definition defineVersion(

@@ -66,7 +66,7 @@ record Predecessor(
     T inspect(Topology topology, Path jar) throws IOException;
   }
 
-  /** Returns those of the last version with the legacy form, or null if none loads. */
+  /** Returns those of the last version with the legacy form, or null if there is none. */
   private static @Nullable LegacySamples writeLegacySamples(
       Deployment current, PipelineSource.ContentReader reader) throws IOException {
     if (!current.layout().hasLegacyHistory()) {
@@ -81,7 +81,7 @@ record Predecessor(
     try {
       return runVersion(writer, reader, (topology, _) -> new LegacySamples(topology));
     } catch (ExecutionException _) {
-      return null;
+      return new LegacySamples(/* writer= */ null);
     }
   }
 
@@ -126,9 +126,14 @@ record Predecessor(
       Topology topology, ProbeValues probeValues, Function<Topology, List<Change>> sampleCheck) {
     FormatComparison formats = describeFormats(topology);
     var selectors = new SelectorComparison(topology, probeValues);
+    var declarations = new DeclarationComparison(topology);
     return new Predecessor(
         new LayoutBuilder(topology.graph(), topology.layout()).correctStates(),
-        next -> describeFormats(next).compareWith(formats).addChanges(sampleCheck.apply(next)),
+        next ->
+            describeFormats(next)
+                .compareWith(formats)
+                .addChanges(sampleCheck.apply(next))
+                .addChanges(declarations.listChanges(next)),
         next -> next.callInForm(() -> selectors.listChanges(next)));
   }
 

@@ -130,7 +130,9 @@ public final class Json {
             ReplayRules.BINARY_VALUES_AS_BEANS);
     Function<Bytes, @Nullable T> directParser =
         json -> directReader == null ? null : type.cast(DirectReaders.tryRead(directReader, json));
-    Supplier<Codec<T>> legacyCodec = LegacyJson.createFactory(type, mapper, directParser, isUnion);
+    Codec<T> binaryCodec = Codecs.ofFields(type, new JacksonHints(mapper), fieldCodecs);
+    Supplier<Codec<T>> legacyCodec =
+        LegacyJson.createFactory(type, mapper, directParser, binaryCodec, isUnion);
     return Format.<T>ofSlices(
             value -> {
               DirectWriter writer = directWriter.get().orElse(null);
@@ -142,7 +144,7 @@ public final class Json {
               return value != null ? value : messages.getCurrent().readValue(json);
             })
         .withLegacyCodec(legacyCodec)
-        .withCodec(Codecs.ofFields(type, new JacksonHints(mapper), fieldCodecs));
+        .withCodec(binaryCodec);
   }
 
   private static ObjectMapper createMessageMapper(Class<?> type, ObjectMapper base) {

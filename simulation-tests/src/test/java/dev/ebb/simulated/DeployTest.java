@@ -3,6 +3,8 @@ package dev.ebb.simulated;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ebb.api.KeyType;
+import dev.ebb.api.KeyedContext;
+import dev.ebb.api.KeyedProcessFunction;
 import dev.ebb.api.KeyedStream;
 import dev.ebb.api.Pipeline;
 import dev.ebb.api.Windows;
@@ -30,12 +32,42 @@ import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Deploys are exact under faults, and a faulty version is undone by deploying the old one. */
 class DeployTest {
   private static final ClusterConfig CONFIG = new ClusterConfig(1, false, 3, 4, true, 1 << 20);
+
+  enum Deferral {
+    TIMER,
+    PROCESSING_TIME_TIMER,
+    COMBINE
+  }
+
+  /** Emits each key, multiplied by {@code sign}, from a timer. */
+  private record Delay(Deferral deferral, long sign)
+      implements KeyedProcessFunction<Long, Long, Long> {
+    @Override
+    public void process(Long number, KeyedContext<Long, Long> context) {
+      if (deferral == Deferral.TIMER) {
+        context.setTimer(context.getTimeMs() + 200);
+      } else {
+        context.setProcessingTimeTimer(context.getTimeMs() + 200);
+      }
+    }
+
+    @Override
+    public void onTimer(long timeMs, KeyedContext<Long, Long> context) {
+      context.emit(sign * context.getKey());
+    }
+
+    @Override
+    public void onProcessingTimeTimer(long timeMs, KeyedContext<Long, Long> context) {
+      onTimer(timeMs, context);
+    }
+  }
 
   private final Simulation simulation = new Simulation(1);
   private SimulatedCluster cluster;
@@ -91,6 +123,22 @@ class DeployTest {
     assertThat(status.version()).isEqualTo(1);
     assertThat(status.failure()).contains("--allow-key-change", "the keyBy after stage 'parse'");
     deployOriginalAndVerifyOutputs(2);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void refusesAVersionThatChangesTheKeysOfDeferredOutputs(Deferral deferral) {
+    cluster = new SimulatedCluster(simulation, CONFIG, createDeferringPipeline(deferral, 1));
+    client = new NumberClient(cluster);
+    simulation.runFor(Duration.ofSeconds(2));
+
+    cluster.deployPipeline(_ -> createDeferringPipeline(deferral, -1));
+    simulation.runFor(Duration.ofSeconds(5));
+
+    assertThat(cluster.findStatus().orElseThrow().pipeline().failure())
+        .contains("--allow-key-change");
+    cluster.deployPipeline(_ -> createDeferringPipeline(deferral, 1));
+    cluster.waitForStatus("version 2 is current", status -> status.pipeline().version() == 2);
   }
 
   @Test
@@ -276,6 +324,24 @@ class DeployTest {
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
+  }
+
+  private static Pipeline createDeferringPipeline(Deferral deferral, long sign) {
+    var pipeline = new Pipeline();
+    var numbers = pipeline.readFrom("numbers").map("parse", NumberClient::toNumber, Codecs.LONG);
+    var deferred =
+        deferral == Deferral.COMBINE
+            ? numbers
+                .combine("merge", number -> number, (first, _) -> first, Duration.ofMillis(200))
+                .map("convert", number -> sign * number, Codecs.LONG)
+            : numbers
+                .keyBy(number -> number, KeyType.LONG)
+                .process("delay", new Delay(deferral, sign), Codecs.LONG);
+    deferred
+        .keyBy(number -> number, KeyType.LONG)
+        .map("forward", number -> number, Codecs.LONG)
+        .sinkTo("results", NumberClient::toMessage);
+    return pipeline;
   }
 
   private static Pipeline createFilterPipeline(LongPredicate filter) {

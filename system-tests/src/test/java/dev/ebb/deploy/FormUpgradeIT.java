@@ -3,6 +3,7 @@ package dev.ebb.deploy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ebb.api.compat.LegacyForm;
+import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.metadata.Command;
 import dev.ebb.cluster.metadata.Deployment;
 import dev.ebb.cluster.metadata.ShardCounts;
@@ -20,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The deploys that follow a version with the legacy form. */
 class FormUpgradeIT {
@@ -33,7 +35,7 @@ class FormUpgradeIT {
 
       public class Totals implements PipelineDefinition {
         static class Key { public String name; %s }
-        record Total(%s) {}
+        record Total(%s) { VALIDATION }
         static final ValueState.Descriptor<Total> TOTAL = new ValueState.Descriptor<>("total", %s, new Total(0));
 
         public String getName() { return "totals"; }
@@ -47,11 +49,16 @@ class FormUpgradeIT {
         }
       }
       """;
+  private static final String NON_EMPTY_FIELD =
+      "@JsonInclude(JsonInclude.Include.NON_EMPTY) public String unit;";
   private static final String JSON_CODEC = "Json.createFormat(Total.class)";
 
   @TempDir private Path directory;
   private ContentStore store;
   private int jarCount;
+
+  /** The constructor of the state's class. */
+  private String validation = "";
 
   @BeforeEach
   void createStore() {
@@ -68,6 +75,15 @@ class FormUpgradeIT {
         "@JsonFormat(pattern = \"yyyy-MM-dd HH\") public java.time.LocalDateTime time; | cannot be"
             + " restored",
         "@JsonIgnore Runnable action; | action",
+        "@JsonInclude(JsonInclude.Include.NON_NULL) public String unit = \"kg\"; | cannot be"
+            + " restored",
+        "static Object encode(Format<Key> format) { return"
+            + " java.util.Optional.<Key>empty().map(format::toByteArray); } | toByteArray",
+        "static void encode(Format<Key> format) { format.encode(null, new Encoder()); } | encode",
+        "static byte[] encode(Format<Key> format) { return Codecs.ofMap(Codecs.INT,"
+            + " format).toByteArray(null); } | toByteArray",
+        "static abstract class Own implements Codec<Key> { byte[] copy() { return"
+            + " toByteArray(null); } } | toByteArray",
         "static byte[] encode(Format<Key> format) { return format.toByteArray(null); } |"
             + " toByteArray"
       })
@@ -113,7 +129,33 @@ class FormUpgradeIT {
   }
 
   @Test
-  void reportsFieldThatJacksonNoLongerReads() throws IOException {
+  void leavesKeyThatJsonAltersOnlySometimesToTheTasks() throws IOException {
+    assertThat(draftProposal(NON_EMPTY_FIELD).obstacle()).isNull();
+  }
+
+  @Test
+  void requiresTheFeatureLevelThatFindsAlteredKeys() {
+    assertThat(
+            Revision.V4
+                .call(() -> Assertions.assertDoesNotThrow(() -> draftProposal("")))
+                .obstacle())
+        .contains("ebb feature-level");
+  }
+
+  @Test
+  void reportsKeyWhoseAnnotationsChange() throws IOException {
+    Deployment upgraded = draftProposal(NON_EMPTY_FIELD).successor();
+
+    assertThat(listSeverities(upgraded, createSource("public String unit;", "int sum", JSON_CODEC)))
+        .contains(Change.Severity.REKEYING);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reportsFieldThatJacksonNoLongerReads(boolean rejectsSamples) throws IOException {
+    if (rejectsSamples) {
+      validation = "Total { if (Totals.TOTAL != null) throw new IllegalArgumentException(); }";
+    }
     Deployment upgraded = draftProposal("").successor();
     PipelineSource aliased = createSource("", "@JsonAlias(\"sum\") int total", JSON_CODEC);
     Deployment renamed =
@@ -169,7 +211,10 @@ class FormUpgradeIT {
   private PipelineSource createSource(String keyMember, String totalField, String totalCodec)
       throws IOException {
     Path root = directory.resolve("version-" + ++jarCount);
-    PipelineJars.buildJar(root, "Totals", SOURCE.formatted(keyMember, totalField, totalCodec));
+    PipelineJars.buildJar(
+        root,
+        "Totals",
+        SOURCE.formatted(keyMember, totalField, totalCodec).replace("VALIDATION", validation));
     return new PipelineSource(Path.of(root + ".jar"), "totals", Map.of(), true);
   }
 }

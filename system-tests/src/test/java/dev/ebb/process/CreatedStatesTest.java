@@ -73,13 +73,13 @@ class CreatedStatesTest {
           total   | context.getState(create(field))
           total   | context.getState(create(parameter))
           total   | Named named = new Total(); context.getState(create(named.getStateName()))
-          total   | context.getState(create(Kind.NAME.name()))
+          name(total) | context.getState(create(Kind.NAME.name()))
           total   | context.getState(create(record % 2 > 0 ? "NAME" : "other"))
           total   | var name = "NAME"; if (record > 0) name = "a"; context.getState(create(name))
-          total   | ALL.forEach(name -> context.getState(create(name)))
-          total   | for (String name : ALL) context.getState(create(name))
+          forEach(total, *) | ALL.forEach(name -> context.getState(create(name)))
+          next(iterator(total)) | for (String name : ALL) context.getState(create(name))
           total-* | context.getState(create("NAME-" + record).withTtl(java.time.Duration.ofDays(1)))
-          total   | context.getState(create("%s-%d".formatted("NAME", record)))
+          formatted(%s-%d, at(0, total)) | context.getState(create("%s-%d".formatted("NAME", record)))
           """)
   void reportsRenamedState(String expectedName, String body) throws IOException {
     assertThat(listChanges(body, body, "sum"))
@@ -88,6 +88,50 @@ class CreatedStatesTest {
                 Change.Severity.LOSSY,
                 "list state '%s' of stage 'count', which its calls create, is renamed or removed"
                     .formatted(expectedName)));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          "a".concat(record.toString())            | record.toString().concat("a")
+          "a".concat("b")                          | "b".concat("a")
+          field                                    | field.toUpperCase()
+          "a" + record % 10                        | "a" + record % 20
+          "a" + context.getKey()                   | "a" + context.getTimeMs()
+          "a" + Map.of(0L, "b").get(record)        | Map.of(0L, "b").get(record) + "a"
+          record + "-" + field                     | field + "-" + record
+          "%s-%s".formatted(record, field)         | "%s-%s".formatted(field, record)
+          new StringBuilder(field).append(record).toString() | new StringBuilder().append(record).append(field).toString()
+          """)
+  void reportsNameThatIsFormedInAnotherWay(String before, String after) throws IOException {
+    String body = "context.getState(create(%s))";
+
+    assertThat(listChanges(body.formatted(before), body.formatted(after), "total"))
+        .extracting(Change::severity)
+        .containsOnly(Change.Severity.LOSSY);
+  }
+
+  @Test
+  void reportsNameWithAPartThatDependsOnItself() throws IOException {
+    String body = "field = field.strip(); context.getState(create(%s))";
+
+    assertThat(listChanges(body.formatted("field + 1"), body.formatted("1 + field"), "total"))
+        .extracting(Change::severity)
+        .containsOnly(Change.Severity.LOSSY);
+  }
+
+  @Test
+  void acceptsOtherChangesAroundTheName() throws IOException {
+    assertThat(
+            listChanges(
+                "context.getState(create(field + record % 10))",
+                "Runnable other = () -> context.getState(create(\"other\")); other.run(); String"
+                    + " name = field + record % 10; context.emit(name);"
+                    + " context.getState(create(name))",
+                "total"))
+        .isEmpty();
   }
 
   @Test

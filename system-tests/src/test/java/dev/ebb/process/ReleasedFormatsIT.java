@@ -2,6 +2,7 @@ package dev.ebb.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ebb.api.codec.DeclaredType;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
@@ -96,6 +97,8 @@ class ReleasedFormatsIT {
     if (type.isRecord()) {
       return Arrays.stream(type.getRecordComponents())
           .filter(component -> getFirstLevel(component) <= level)
+          // It takes no bytes.
+          .filter(component -> !component.getType().getName().equals(DeclaredType.class.getName()))
           .map(
               component ->
                   addType(component.getGenericType(), level)

@@ -50,6 +50,11 @@ final class CodecResolver {
     codecs.put(byte[].class, () -> Codecs.BYTE_ARRAY);
     codecs.put(int[].class, ArrayCodecs.IntArrayCodec::new);
     codecs.put(long[].class, ArrayCodecs.LongArrayCodec::new);
+    codecs.put(
+        DeclaredType.class,
+        () ->
+            new RevisionCodec.OmittedComponent<>(
+                new FunctionCodec<DeclaredType>((_, _) -> {}, _ -> DeclaredType.UNKNOWN)));
     customCodecs.forEach((type, codec) -> codecs.put(type, () -> codec));
   }
 

@@ -170,7 +170,7 @@ final class FieldCodecResolver {
     if (dynamicClasses.findAdapter(rawClass).isPresent()
         || Set.of(Enum.class, Record.class, Iterable.class).contains(rawClass)
         || BuiltInType.ALL.stream().map(BuiltInType::type).anyMatch(rawClass::isAssignableFrom)) {
-      return deriveDynamic();
+      return deriveDynamic(type);
     }
     return deriveClass(type, path);
   }
@@ -184,7 +184,7 @@ final class FieldCodecResolver {
 
     List<ClassHints.Subtype> subtypes = listSubtypes(rawClass);
     if (subtypes.isEmpty() && isAbstract(rawClass)) {
-      return deriveDynamic();
+      return deriveDynamic(type);
     }
     visitedClasses.add(type);
     return subtypes.isEmpty() ? deriveFields(type, path) : deriveUnion(type, subtypes, path);
@@ -356,8 +356,8 @@ final class FieldCodecResolver {
                 dynamicClasses.createCodec(path)));
   }
 
-  private Derived deriveDynamic() {
-    return new Derived(new Dynamic(), dynamicClasses::createCodec);
+  private Derived deriveDynamic(ResolvedType type) {
+    return new Derived(new Dynamic(DeclaredType.of(type)), dynamicClasses::createCodec);
   }
 
   private Codec<Object> createRecursiveCodec(ResolvedType type, String path) {

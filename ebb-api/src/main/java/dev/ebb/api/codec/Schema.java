@@ -3,6 +3,7 @@ package dev.ebb.api.codec;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The structure of a codec's bytes. The engine stores it, and converts the values that an earlier
@@ -78,8 +79,26 @@ public sealed interface Schema {
   /** A value of the JDK's class {@code typeName}, such as a time or a decimal. */
   record BuiltIn(String typeName) implements Schema {}
 
-  /** A value that names its own class and fields, such as one that is declared as Object. */
-  record Dynamic() implements Schema {
+  /**
+   * A value that names its own class and fields, such as one that is declared as Object.
+   *
+   * @param declaredType is neither stored nor compared for equality, since it changes no bytes
+   */
+  record Dynamic(DeclaredType declaredType) implements Schema {
+    public Dynamic() {
+      this(DeclaredType.UNKNOWN);
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof Dynamic;
+    }
+
+    @Override
+    public int hashCode() {
+      return 0;
+    }
+
     /** Returns a union with the same encoding. */
     public UnionOf getVariants() {
       return DynamicCodec.VARIANTS;

@@ -1,5 +1,7 @@
 package dev.ebb.api.codec;
 
+import dev.ebb.api.compat.DocumentOutline;
+
 /**
  * Writes the names of classes and fields when a custom codec calls it. No schema then describes the
  * value, so a later version of the pipeline could not otherwise read it. Pipelines have no use for
@@ -33,9 +35,20 @@ public final class SelfDescribingCodec implements ForwardingCodec<Object> {
 
   /** Returns the codec with which to write the values of {@code codec} that outlast a deploy. */
   public static <T> Codec<T> enableWithin(Codec<T> codec) {
-    return codec.getSchema().streamParts().anyMatch(Schema.Opaque.class::isInstance)
+    return codec
+            .getSchema()
+            .streamParts()
+            .anyMatch(
+                part ->
+                    part instanceof Schema.Opaque
+                        || part instanceof Schema.Document(DocumentOutline _))
         ? new OpaqueCaller<>(codec)
         : codec;
+  }
+
+  /** Returns whether this thread is writing such a value, and no schema describes its fields. */
+  public static boolean isEnabled() {
+    return HAS_OPAQUE_CALLER.isBound();
   }
 
   @Override
@@ -45,7 +58,7 @@ public final class SelfDescribingCodec implements ForwardingCodec<Object> {
 
   @Override
   public void encode(Object value, Encoder encoder) {
-    if (HAS_OPAQUE_CALLER.isBound()) {
+    if (isEnabled()) {
       encoder.writeByte(MARKER);
       dynamicCodec.encode(value, encoder);
     } else {

@@ -71,6 +71,8 @@ public enum ReplayRules {
 
   /** The unwrapped fields and the type ids that the first two releases have stored are misread. */
   MISREAD_EARLIER_JSON(Revision.V3),
+  /** A value in the legacy form loses the fields that its JSON omits. */
+  OMITTED_JSON_FIELDS(Revision.V4),
 
   /** A message has the properties of a {@code Bytes} or a {@code BitSet}, and not its content. */
   BINARY_VALUES_AS_BEANS(Revision.V3, Revision.V4),
@@ -82,6 +84,8 @@ public enum ReplayRules {
 
   /** A key has only its current encoding: no earlier one is looked up or checked. */
   SINGLE_KEY_ENCODING(Revision.V2),
+  /** A key or a name that the legacy form has altered does not find its converted entries. */
+  UNMATCHED_CONVERTED_KEYS(Revision.V4),
 
   // Schemas
 
@@ -96,6 +100,8 @@ public enum ReplayRules {
 
   /** A value cannot be read after any change of a field's type, or of a record's class. */
   FIXED_FIELD_TYPES(Revision.V3),
+  /** A class cannot become a subtype if another subtype has the same fields. */
+  AMBIGUOUS_SUBTYPES(Revision.V4),
 
   // Keyed state
 

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param inputs excludes the updates of tables
  * @param isBuffering whether it can take a record in one version, and emit it in a later one
- * @param createdStates the constants from which its calls form the names of states, each in the
+ * @param createdStates the expressions by which its calls form the names of states, each in the
  *     form of {@link Layout.StateDescriptor#formatName}
  */
 public record StageOutline(List<Input> inputs, boolean isBuffering, List<String> createdStates) {

@@ -66,6 +66,8 @@ public final class ClusterState {
   private RateHistory rateHistory;
   private Command.RecordCosts costs;
   private RetentionClock retentionClock;
+
+  /** It is 0 until a release with feature levels has run the cluster. */
   private int featureLevel;
 
   /** The latest value of each member, route and ownership record that has changed. */
@@ -142,7 +144,7 @@ public final class ClusterState {
     rateHistory = snapshot.rateHistory();
     costs = snapshot.costs();
     retentionClock = snapshot.retentionClock();
-    featureLevel = Math.max(snapshot.featureLevel(), FeatureLevel.FIRST.getNumber());
+    featureLevel = snapshot.featureLevel();
   }
 
   /** Restores the result of {@link #createSnapshot}. */
@@ -310,7 +312,7 @@ public final class ClusterState {
   }
 
   public int getFeatureLevel() {
-    return featureLevel;
+    return Math.max(featureLevel, FeatureLevel.FIRST.getNumber());
   }
 
   public RateHistory getRateHistory() {
@@ -428,6 +430,15 @@ public final class ClusterState {
       return reject(incarnation.node() + " does not support feature level " + featureLevel);
     }
     Outcome outcome = membership.join(join);
+    Deployment deployment = deployments.getCurrent();
+    if (outcome.isAccepted()
+        && featureLevel == 0
+        && deployment != null
+        && deployment.hasLegacyForm()) {
+      // No node can return to a release without levels, so the first later one sets the level.
+      FeatureLevel.adopt(maxFeatureLevel);
+      featureLevel = maxFeatureLevel;
+    }
     if (outcome.isAccepted() && join.descriptor().isWorker() && !hasLog) {
       logs.createLog(incarnation);
     }
@@ -460,10 +471,12 @@ public final class ClusterState {
   }
 
   private Outcome raiseFeatureLevel(int level) {
-    if (level <= featureLevel) {
-      return level == featureLevel
-          ? ACCEPTED
-          : reject("the feature level is " + featureLevel + ", and cannot be lowered");
+    if (level < getFeatureLevel()) {
+      return reject("the feature level is " + getFeatureLevel() + ", and cannot be lowered");
+    }
+    if (level == getFeatureLevel()) {
+      featureLevel = level;
+      return ACCEPTED;
     }
     List<NodeId> outdatedNodes =
         membership.listExpectedMembers().stream()

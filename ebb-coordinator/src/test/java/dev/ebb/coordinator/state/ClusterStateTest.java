@@ -25,10 +25,12 @@ import dev.ebb.cluster.metadata.Command.ReleaseWorker;
 import dev.ebb.cluster.metadata.Command.RetainTask;
 import dev.ebb.cluster.metadata.Command.SetStatus;
 import dev.ebb.cluster.metadata.Command.TransferTask;
+import dev.ebb.cluster.metadata.Deployment;
 import dev.ebb.cluster.metadata.LogCommand;
 import dev.ebb.cluster.metadata.LogRange;
 import dev.ebb.cluster.metadata.Member;
 import dev.ebb.cluster.metadata.Member.Status;
+import dev.ebb.cluster.metadata.NodeDescriptor;
 import dev.ebb.cluster.metadata.Ownership;
 import dev.ebb.cluster.metadata.RecoveryOverride;
 import dev.ebb.cluster.metadata.Segment;
@@ -37,6 +39,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ClusterStateTest {
   private static final TaskId TASK = new TaskId(0, 0);
@@ -306,6 +310,40 @@ class ClusterStateTest {
         .contains(C.node().toString(), "do not support");
     assertThat(state.apply(new Command.RaiseFeatureLevel(level - 1)).isAccepted()).isFalse();
     assertThat(state.getFeatureLevel()).isEqualTo(level);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4, 5})
+  void takesTheFeatureLevelOfTheFirstNodeThatHasOne(int firstLevel) {
+    state = new ClusterState();
+    Deployment first = createDeployment(2);
+    assertAccepted(new Deploy("first", first.withLayout(first.layout().withFirstBinaryVersion(0))));
+    joinWithLevel(A, 0);
+    state = ClusterState.fromSnapshot(state.createSnapshot());
+
+    joinWithLevel(B, firstLevel);
+    joinWithLevel(C, 5);
+
+    assertThat(state.getFeatureLevel()).isEqualTo(firstLevel);
+  }
+
+  private void joinWithLevel(Incarnation worker, int maxFeatureLevel) {
+    NodeDescriptor node = createJoin(worker, false).descriptor();
+    var descriptor =
+        new NodeDescriptor(
+            worker,
+            false,
+            node.address(),
+            node.kafkaAddress(),
+            node.zone(),
+            0,
+            "",
+            0,
+            0,
+            false,
+            null,
+            maxFeatureLevel);
+    assertAccepted(new Join(descriptor, 0, false));
   }
 
   private Join createJoin(Incarnation incarnation, boolean isStandby) {

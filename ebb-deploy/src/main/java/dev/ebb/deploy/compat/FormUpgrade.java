@@ -48,7 +48,7 @@ public record FormUpgrade(
     if (previous.hasLegacyForm(previous.version())) {
       Layout binary = next.describeAgain(previous).layout();
       return new FormUpgrade(
-          startBinaryForm(binary), previous, layout, FormHazards.listChanges(next.graph(), jar));
+          startBinaryForm(binary), previous, layout, FormHazards.listChanges(next, jar));
     }
     Layout legacy = LegacyForm.call(() -> next.describeAgain(previous).layout());
     return new FormUpgrade(

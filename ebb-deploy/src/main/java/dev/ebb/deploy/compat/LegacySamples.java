@@ -1,22 +1,18 @@
 package dev.ebb.deploy.compat;
 
-import dev.ebb.api.Stage;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Schema;
 import dev.ebb.api.compat.LegacyForm;
-import dev.ebb.api.state.ListState;
-import dev.ebb.api.state.MapState;
-import dev.ebb.api.state.ValueState;
-import dev.ebb.cluster.metadata.Layout;
 import dev.ebb.runtime.graph.ProbeTimeout;
-import dev.ebb.runtime.graph.StageStates;
+import dev.ebb.runtime.graph.StoredCodecs;
 import dev.ebb.runtime.graph.Topology;
 import dev.ebb.runtime.operator.UserCode;
 import dev.ebb.runtime.schema.Change;
 import dev.ebb.runtime.schema.Datum;
 import dev.ebb.runtime.schema.DatumReader;
+import dev.ebb.runtime.schema.ProbeValues;
 import dev.ebb.runtime.schema.ResolvedSchema;
 import dev.ebb.runtime.schema.SampleEncoder;
 import dev.ebb.runtime.schema.SchemaConversion;
@@ -24,13 +20,12 @@ import dev.ebb.runtime.schema.compat.OutlineComparison;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.BinaryOperator;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -46,51 +41,117 @@ public final class LegacySamples {
   /** A sample, and the binary encoding of what one version reads from it. */
   private record Reading(byte[] legacy, byte[] binary) {}
 
-  private record Readings(Schema schema, List<Reading> readings) {}
-
-  private final Map<String, List<byte[]>> samplesBySubject = new HashMap<>();
-
-  /** Writes samples with the classes of {@code writer}. Call it outside the legacy form. */
-  public LegacySamples(Topology writer) {
-    listCodecs(writer)
-        .forEach(
-            (subject, codec) ->
-                samplesBySubject.put(
-                    subject, probeCodec(() -> writeSamples(codec)).orElse(List.of())));
+  private record Readings(Schema schema, List<Reading> readings) {
+    /** A class may reject all samples, or all of one subtype. */
+    boolean isIncomplete() {
+      return readings.isEmpty()
+          || (readings.size() < SAMPLE_COUNT
+              && schema.streamParts().anyMatch(Schema.UnionOf.class::isInstance));
+    }
   }
 
-  /** Returns a check that the next version reads from the samples what {@code current} does. */
+  /** What one version has stored for a subject. */
+  private record Written(List<byte[]> samples, JsonBinding binding) {}
+
+  /** Null if the writer cannot be loaded, so that it may have stored anything. */
+  private final @Nullable Map<String, Written> writtenBySubject;
+
+  /**
+   * Writes samples with the classes of {@code writer}, unless that is null. Call it outside the
+   * legacy form.
+   */
+  public LegacySamples(@Nullable Topology writer) {
+    if (writer == null) {
+      writtenBySubject = null;
+      return;
+    }
+    var written = new HashMap<String, Written>();
+    selectJsonCodecs(new StoredCodecs(writer.graph()).getValueCodecs())
+        .forEach(
+            (subject, codec) ->
+                written.put(
+                    subject,
+                    new Written(
+                        probeCodec(() -> writeSamples(codec)).orElse(List.of()),
+                        JsonBinding.describeCodec(codec))));
+    writtenBySubject = written;
+  }
+
+  /** Returns a check that the next version reads from the legacy form what {@code current} does. */
   public Function<Topology, List<Change>> createCheck(Topology current) {
-    var readingsBySubject = new HashMap<String, Readings>();
-    listCodecs(current)
+    var codecs = new StoredCodecs(current.graph());
+    var valueChecks = new HashMap<String, Predicate<Codec<?>>>();
+    selectJsonCodecs(codecs.getValueCodecs())
+        .forEach((subject, codec) -> valueChecks.put(subject, createLossCheck(subject, codec)));
+    var keyBindings = new HashMap<String, JsonBinding>();
+    if (!current.layout().hasLegacyForm(current.getVersion())) {
+      selectJsonCodecs(codecs.getKeyCodecs())
+          .forEach((subject, codec) -> keyBindings.put(subject, JsonBinding.describeCodec(codec)));
+    }
+    return next -> listChanges(new StoredCodecs(next.graph()), valueChecks, keyBindings);
+  }
+
+  private static List<Change> listChanges(
+      StoredCodecs next,
+      Map<String, Predicate<Codec<?>>> valueChecks,
+      Map<String, JsonBinding> keyBindings) {
+    var changes = new ArrayList<Change>();
+    selectJsonCodecs(next.getValueCodecs())
         .forEach(
             (subject, codec) -> {
-              List<byte[]> samples = samplesBySubject.get(subject);
-              if (samples != null) {
-                // The writer has no samples if the binary codec refuses its classes.
-                probeCodec(
-                        () -> readSamples(codec, samples.isEmpty() ? writeSamples(codec) : samples))
-                    .ifPresent(readings -> readingsBySubject.put(subject, readings));
+              if (valueChecks.getOrDefault(subject, _ -> false).test(codec)) {
+                changes.add(
+                    new Change(
+                        Change.Severity.LOSSY,
+                        subject
+                            + ": Jackson may no longer read all of the JSON values that an earlier"
+                            + " release has stored; keep their aliases, annotations, creators and"
+                            + " accessors"));
               }
             });
+    selectJsonCodecs(next.getKeyCodecs())
+        .forEach(
+            (subject, codec) -> {
+              JsonBinding binding = keyBindings.get(subject);
+              if (binding != null
+                  && binding.hasOtherAnnotations(JsonBinding.describeCodec(codec))) {
+                changes.add(
+                    new Change(
+                        Change.Severity.REKEYING,
+                        subject
+                            + " has other Jackson annotations, and a key that the JSON of an"
+                            + " earlier release has altered finds its state only through them"));
+              }
+            });
+    return changes;
+  }
+
+  /** Where the samples give no evidence, the declarations must show that nothing is lost. */
+  private Predicate<Codec<?>> createLossCheck(String subject, Codec<?> codec) {
+    Written written = writtenBySubject == null ? null : writtenBySubject.get(subject);
+    if (written == null && writtenBySubject != null) {
+      return _ -> false;
+    }
+    // The writer has no samples if the binary codec refuses its classes.
+    Optional<Readings> readings =
+        probeCodec(
+            () ->
+                readSamples(
+                    codec,
+                    written == null || written.samples.isEmpty()
+                        ? writeSamples(codec)
+                        : written.samples));
+    boolean hasWriterSamples = written != null && !written.samples.isEmpty();
+    JsonBinding binding = JsonBinding.describeCodec(codec);
     return next -> {
-      var changes = new ArrayList<Change>();
-      listCodecs(next)
-          .forEach(
-              (subject, codec) -> {
-                Readings readings = readingsBySubject.get(subject);
-                if (readings != null
-                    && probeCodec(() -> losesValues(codec, readings)).orElse(false)) {
-                  changes.add(
-                      new Change(
-                          Change.Severity.LOSSY,
-                          subject
-                              + ": Jackson no longer reads all of the JSON values that an earlier"
-                              + " release has stored; keep their aliases, annotations, creators and"
-                              + " accessors"));
-                }
-              });
-      return changes;
+      Optional<Boolean> losesSamples =
+          readings.flatMap(each -> probeCodec(() -> losesValues(next, each)));
+      boolean hasEvidence =
+          hasWriterSamples && losesSamples.isPresent() && !readings.orElseThrow().isIncomplete();
+      return losesSamples.orElse(false)
+          || (!hasEvidence
+              && binding.mayLoseValues(
+                  JsonBinding.describeCodec(next), written == null ? null : written.binding));
     };
   }
 
@@ -98,33 +159,7 @@ public final class LegacySamples {
     return ProbeTimeout.callWithTimeout(() -> UserCode.tryCall(probe));
   }
 
-  private static Map<String, Codec<?>> listCodecs(Topology topology) {
-    var codecs = new LinkedHashMap<String, Codec<?>>();
-    var stageStates = new StageStates(topology.graph());
-    for (Stage stage : topology.graph().getStages()) {
-      BinaryOperator<String> subjects =
-          (kind, name) ->
-              Layout.StateDescriptor.formatName(kind, name) + " of stage '" + stage.name() + "'";
-      if (stage.operation() instanceof Stage.Combine) {
-        codecs.put(subjects.apply("buffer", "groups"), stage.inputs().getFirst().codec());
-      }
-      for (Object descriptor : stageStates.listDescriptors(stage)) {
-        switch (descriptor) {
-          case ValueState.Descriptor<?> value ->
-              codecs.putIfAbsent(subjects.apply("value", value.name()), value.codec());
-          case ListState.Descriptor<?> list ->
-              codecs.putIfAbsent(subjects.apply("list", list.name()), list.codec());
-          case MapState.Descriptor<?, ?> map ->
-              codecs.putIfAbsent(subjects.apply("map", map.name()), map.valueCodec());
-          default -> {}
-        }
-      }
-    }
-    topology
-        .graph()
-        .listHandoffEdges()
-        .forEach(
-            edge -> codecs.put("the handoff from " + edge.getOutputName(), edge.input().codec()));
+  private static Map<String, Codec<?>> selectJsonCodecs(Map<String, Codec<?>> codecs) {
     codecs
         .values()
         .removeIf(codec -> !LegacyForm.call(() -> OutlineComparison.hasOutline(codec.getSchema())));
@@ -132,7 +167,7 @@ public final class LegacySamples {
   }
 
   private static <T> List<byte[]> writeSamples(Codec<T> codec) {
-    return generateValues(codec, SAMPLE_COUNT)
+    return generateValues(codec, SAMPLE_COUNT, /* probeValues= */ null)
         .flatMap(
             value ->
                 UserCode.tryCall(() -> LegacyForm.call(() -> codec.toByteArray(value))).stream())
@@ -140,9 +175,10 @@ public final class LegacySamples {
   }
 
   /** Returns up to {@code count} values in which every field of the binary form varies. */
-  static <T> Stream<T> generateValues(Codec<T> codec, int count) {
+  static <T> Stream<T> generateValues(
+      Codec<T> codec, int count, @Nullable ProbeValues probeValues) {
     return IntStream.range(0, count)
-        .mapToObj(index -> SampleEncoder.encodeSample(codec.getSchema(), index))
+        .mapToObj(index -> SampleEncoder.encodeSample(codec.getSchema(), index, probeValues))
         .flatMap(Optional::stream)
         .flatMap(sample -> UserCode.tryCall(() -> codec.decode(new Decoder(sample))).stream());
   }

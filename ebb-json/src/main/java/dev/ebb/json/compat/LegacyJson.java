@@ -7,6 +7,7 @@ import dev.ebb.api.codec.DecodingException;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.api.codec.KeyEncoding;
 import dev.ebb.api.codec.Schema;
+import dev.ebb.api.codec.SelfDescribingCodec;
 import dev.ebb.api.codec.StaleFields;
 import dev.ebb.api.compat.DocumentOutline;
 import dev.ebb.api.compat.LegacyForm;
@@ -57,6 +58,7 @@ public final class LegacyJson<T> implements Codec<T> {
 
   private final boolean isText;
   private final PatternedTimes times;
+  private final OmittedFields<T> omittedFields;
   private final UnwrappedNames unwrappedNames;
   private final Bindings<T> values;
   private final Bindings<T> keys;
@@ -69,8 +71,10 @@ public final class LegacyJson<T> implements Codec<T> {
       ClassLoader classLoader,
       ObjectMapper mapper,
       Function<Bytes, @Nullable T> directParser,
+      Codec<T> binaryCodec,
       boolean isUnion) {
     this.type = type;
+    omittedFields = new OmittedFields<>(binaryCodec);
     this.classLoader = classLoader;
     this.directParser = directParser;
     plainMapper =
@@ -102,11 +106,12 @@ public final class LegacyJson<T> implements Codec<T> {
       Class<T> type,
       ObjectMapper mapper,
       Function<Bytes, @Nullable T> directParser,
+      Codec<T> binaryCodec,
       boolean isUnion) {
     ClassLoader classLoader = findClassLoader(type);
     return () ->
         Revision.LATEST.call(
-            () -> new LegacyJson<>(type, classLoader, mapper, directParser, isUnion));
+            () -> new LegacyJson<>(type, classLoader, mapper, directParser, binaryCodec, isUnion));
   }
 
   @Override
@@ -115,22 +120,37 @@ public final class LegacyJson<T> implements Codec<T> {
     byte[] json =
         SubclassCheck.writeValue(
             value, binding::writeValue, written -> binding.readValue(Bytes.wrap(written)));
-    encoder.writeBytes(
-        Bytes.wrap(
-            isText
-                ? times.appendPatch(json, value, binding::writeValue, binding::readValue)
-                : json));
+    byte[] stored =
+        isText && keepsOmittedFields()
+            ? omittedFields.tryAppendFields(json, value, this::readJson)
+            : null;
+    if (stored == null) {
+      stored =
+          isText ? times.appendPatch(json, value, binding::writeValue, binding::readValue) : json;
+    }
+    encoder.writeBytes(Bytes.wrap(stored));
   }
 
   @Override
   public T decode(Decoder decoder) {
     Bytes stored = decoder.readBytes();
-    return isText ? times.readValue(stored, this::readJson) : readJson(stored);
+    if (!isText) {
+      return readJson(stored);
+    }
+    T value = omittedFields.tryReadFields(stored);
+    return value != null ? value : times.readValue(stored, this::readJson);
   }
 
   @Override
   public Schema getSchema() {
     return schema;
+  }
+
+  /** Keys, and the bytes that a pipeline gets for its own use, must stay as they were. */
+  private static boolean keepsOmittedFields() {
+    return SelfDescribingCodec.isEnabled()
+        && !KeyEncoding.isActive()
+        && !ReplayRules.OMITTED_JSON_FIELDS.isActive();
   }
 
   private Binding<T> getBinding() {

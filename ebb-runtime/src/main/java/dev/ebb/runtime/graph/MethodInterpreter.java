@@ -37,7 +37,7 @@ import java.util.Map;
 
 /**
  * Adds one method to a {@link ValueFlow}, in a single pass over its bytecode. It takes the result
- * of an operation or a call to depend on all operands.
+ * of an operator or a call to depend on all operands.
  */
 final class MethodInterpreter {
   private record Frame(List<Value> stack, Map<Integer, Value> locals) {
@@ -54,6 +54,12 @@ final class MethodInterpreter {
         }
       }
       other.locals.forEach((slot, value) -> locals.merge(slot, value, Frame::mergeValues));
+    }
+
+    /** Keeps the order of the changes to a builder, whose methods return the builder itself. */
+    void replaceBuilder(Value builder, Value changed) {
+      stack.replaceAll(value -> value.equals(builder) ? changed : value);
+      locals.replaceAll((_, value) -> value.equals(builder) ? changed : value);
     }
 
     private static Value mergeValues(Value first, Value second) {
@@ -97,22 +103,26 @@ final class MethodInterpreter {
 
   private void interpretElement(CodeElement element) {
     switch (element) {
-      case ConstantInstruction load ->
-          push(load.constantValue() instanceof String text ? Value.ofConstant(text) : new Value());
+      case ConstantInstruction load -> push(Value.ofConstant(load.constantValue()));
       case LoadInstruction load -> push(frame.locals.getOrDefault(load.slot(), new Value()));
       case StoreInstruction store -> frame.locals.put(store.slot(), pop());
       case FieldInstruction access -> accessField(access);
       case InvokeInstruction call -> invokeMethod(call);
       case InvokeDynamicInstruction site -> invokeDynamic(site);
       case NewObjectInstruction _ -> push(new Value());
-      case NewReferenceArrayInstruction _ -> push(new Value(popOperands(1)));
-      case ArrayLoadInstruction _ -> push(new Value(popOperands(2)));
+      case NewReferenceArrayInstruction _ -> {
+        pop();
+        push(new Value());
+      }
+      case ArrayLoadInstruction _ -> push(Value.ofOperation("get", popOperands(2)));
       case ArrayStoreInstruction _ -> {
         List<Value> operands = popOperands(3);
-        operands.getFirst().addInput(operands.getLast());
+        operands.getFirst().addInput(Value.ofOperation("at", operands.subList(1, 3)));
       }
       case OperatorInstruction operator ->
-          push(new Value(popOperands(countOperands(operator.opcode()))));
+          push(
+              Value.ofOperation(
+                  operator.opcode().name(), popOperands(countOperands(operator.opcode()))));
       case StackInstruction operation -> changeStack(operation.opcode());
       default -> followControlFlow(element);
     }
@@ -167,15 +177,17 @@ final class MethodInterpreter {
         MethodId.of(call.owner().asSymbol(), call.name().stringValue(), call.type().stringValue());
     int receiverCount = call.opcode() == Opcode.INVOKESTATIC ? 0 : 1;
     List<Value> operands = popOperands(receiverCount + call.typeSymbol().parameterCount());
-    var result = new Value(operands);
+    var result = Value.ofOperation(call.name().stringValue(), operands);
     result.addInput(flow.getResult(target));
     for (int index = 0; index < operands.size(); index++) {
       flow.getParameter(target, index).addInput(operands.get(index));
       // In names.forEach(lambda), the lambda gets parts of the other operands.
       argumentsByLambda.getOrDefault(operands.get(index), new Value()).addInput(result);
     }
-    if (call.owner().name().equalsString("java/lang/StringBuilder")) {
-      operands.getFirst().addInput(result);
+    if (call.owner().name().equalsString("java/lang/StringBuilder")
+        && (call.typeSymbol().returnType().equals(call.owner().asSymbol())
+            || call.name().equalsString("<init>"))) {
+      frame.replaceBuilder(operands.getFirst(), result);
     }
     if (TypeKind.from(call.typeSymbol().returnType()) != TypeKind.VOID) {
       push(result);
@@ -185,10 +197,10 @@ final class MethodInterpreter {
   /** Such a site creates a lambda, or concatenates strings by a template. */
   private void invokeDynamic(InvokeDynamicInstruction site) {
     List<Value> operands = popOperands(site.typeSymbol().parameterCount());
-    var result = new Value(operands);
+    var result = new Value();
     for (var argument : site.bootstrapArgs()) {
       if (argument instanceof String template) {
-        result.addInput(Value.ofConstant(template.replace('\1', '*')));
+        result.addInput(Value.ofTemplate(template, operands));
       } else if (argument instanceof DirectMethodHandleDesc handle) {
         var body = MethodId.of(handle.owner(), handle.methodName(), handle.lookupDescriptor());
         Value passed = argumentsByLambda.computeIfAbsent(result, _ -> new Value());
@@ -197,6 +209,9 @@ final class MethodInterpreter {
               .addInput(index < operands.size() ? operands.get(index) : passed);
         }
         result.addInput(flow.getResult(body));
+        if (!handle.methodName().startsWith("lambda$")) {
+          result.addInput(Value.ofOperation(handle.methodName(), operands));
+        }
       }
     }
     push(result);

@@ -113,6 +113,15 @@ public final class StageGraph {
     return watermarkReaders.get(edge.target().index()) && !edge.isBroadcast();
   }
 
+  /**
+   * Returns whether a key selector gets the outputs of {@code stage}, or records derived from them.
+   */
+  public boolean feedsKeySelector(Stage stage) {
+    return edges.stream()
+        .filter(edge -> edge.upstream().index() == stage.index())
+        .anyMatch(edge -> edge.input().keySelector() != null || feedsKeySelector(edge.target()));
+  }
+
   /** Returns the edges that start at a stage of the chain. */
   public List<Edge> listEdgesFrom(int chainIndex) {
     return edges.stream().filter(edge -> getChainIndex(edge.upstream()) == chainIndex).toList();

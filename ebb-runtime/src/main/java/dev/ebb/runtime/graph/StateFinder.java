@@ -126,7 +126,7 @@ public final class StateFinder {
 
   /** See {@link CreatedStates}. */
   List<String> listCreatedStates() {
-    return CreatedStates.listNameConstants(ownersByMethod, visitedObjects);
+    return CreatedStates.listNameExpressions(ownersByMethod, visitedObjects);
   }
 
   private void visitObject(@Nullable Object object, int depth) {

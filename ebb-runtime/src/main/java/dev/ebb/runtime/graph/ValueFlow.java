@@ -8,16 +8,18 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
-import java.util.stream.Stream;
+import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A graph from each value in a pipeline's code to the values from which it is computed. */
 final class ValueFlow {
-  /** An operand, a parameter, a field or a method's result. */
+  /** An operand, a parameter, a field or a method's result. It is any of its sources. */
   static final class Value {
     private final List<Value> inputs;
-    private final List<Object> constants = new ArrayList<>();
+
+    /** A constant, a {@link Field} or an {@link Operation}, if it has a source of its own. */
+    private @Nullable Object source;
 
     Value(List<Value> inputs) {
       this.inputs = new ArrayList<>(inputs);
@@ -29,26 +31,55 @@ final class ValueFlow {
 
     static Value ofConstant(Object constant) {
       var value = new Value();
-      value.constants.add(constant);
+      value.source = constant;
       return value;
+    }
+
+    static Value ofOperation(String name, List<Value> operands) {
+      return ofConstant(new Operation(name, /* isTemplate= */ false, operands));
+    }
+
+    static Value ofTemplate(String template, List<Value> operands) {
+      return ofConstant(new Operation(template, /* isTemplate= */ true, operands));
     }
 
     void addInput(Value input) {
       inputs.add(input);
     }
 
-    /** Returns the constants that flow into this value, and the contents of such fields. */
-    Stream<?> streamOrigins(Function<Field, Stream<?>> fieldReader) {
+    /**
+     * Returns the constants, fields and operations that reach this value unchanged, or through the
+     * operations that {@code isTransparent} accepts.
+     */
+    Set<Object> findSources(Predicate<Operation> isTransparent) {
+      var sources = new HashSet<>();
       var visited = new HashSet<Value>(List.of(this));
       var pending = new ArrayDeque<>(visited);
       while (!pending.isEmpty()) {
-        pending.remove().inputs.stream().filter(visited::add).forEach(pending::add);
+        Value value = pending.remove();
+        value.inputs.stream().filter(visited::add).forEach(pending::add);
+        if (value.source instanceof Operation operation && isTransparent.test(operation)) {
+          operation.operands.stream().filter(visited::add).forEach(pending::add);
+          if (operation.isTemplate) {
+            sources.add(operation.name.replace('\1', '*'));
+          }
+        } else if (value.source != null) {
+          sources.add(value.source);
+        }
       }
-      return visited.stream()
-          .flatMap(value -> value.constants.stream())
-          .flatMap(
-              origin ->
-                  origin instanceof Field field ? fieldReader.apply(field) : Stream.of(origin));
+      return sources;
+    }
+  }
+
+  /**
+   * A call, an operator or a concatenation.
+   *
+   * @param name for a concatenation, its text with the character 1 in place of each operand
+   */
+  record Operation(String name, boolean isTemplate, List<Value> operands) {
+    /** Returns whether its result can reach its own operands, as through a field. */
+    boolean isCyclic() {
+      return new Value(operands).findSources(other -> !equals(other)).contains(this);
     }
   }
 
@@ -81,16 +112,15 @@ final class ValueFlow {
     return fields.computeIfAbsent(field, Value::ofConstant);
   }
 
-  /** Returns the first argument of all calls of {@code type}'s constructors. */
-  Value getFirstConstructorArgument(ClassDesc type) {
-    return new Value(
-        parameters.keySet().stream()
-            .filter(
-                each ->
-                    each.index == 1
-                        && type.equals(each.method.owner)
-                        && each.method.name.equals("<init>"))
-            .map(parameters::get)
-            .toList());
+  /** Returns the first parameter of each constructor of {@code type} that is called. */
+  List<Value> listFirstConstructorArguments(ClassDesc type) {
+    return parameters.keySet().stream()
+        .filter(
+            each ->
+                each.index == 1
+                    && type.equals(each.method.owner)
+                    && each.method.name.equals("<init>"))
+        .map(parameters::get)
+        .toList();
   }
 }

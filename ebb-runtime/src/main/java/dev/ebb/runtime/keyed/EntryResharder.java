@@ -6,6 +6,7 @@ import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.cluster.metadata.Layout;
+import dev.ebb.runtime.keyed.compat.ConvertedKeys;
 import dev.ebb.runtime.keyed.compat.StateUpgrade;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -143,7 +144,8 @@ public final class EntryResharder {
           "ttl",
           "timers-value",
           "timer-overflow",
-          "timer-pages" -> {
+          "timer-pages",
+          ConvertedKeys.TABLE_NAME -> {
         return tryMoveKeyedEntry(table, decoder, value, hashFinder);
       }
       case "timer-buckets" -> {

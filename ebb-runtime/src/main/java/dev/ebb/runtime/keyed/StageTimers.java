@@ -243,6 +243,17 @@ public final class StageTimers {
     return OptionalLong.empty();
   }
 
+  /** Removes the first timer in the current key's row, due or not, and returns its time. */
+  public OptionalLong takeFirstTimer() {
+    KeyTimers timers = keyTimers.get();
+    if (timers.getFirstDueTimeMs() == Long.MAX_VALUE) {
+      return OptionalLong.empty();
+    }
+    long timeMs = timers.removeTimer(0);
+    store(timers);
+    return OptionalLong.of(timeMs);
+  }
+
   private void storeWithWakeup(KeyTimers timers) {
     if (timers.needsWakeup()) {
       addWakeup(timers.getFirstDueTimeMs(), null);

@@ -304,6 +304,11 @@ final class ChainContext {
     return position;
   }
 
+  /** Returns whether a call must also emit what it defers, so that its keys are observed. */
+  boolean isTracingKeys() {
+    return isSpeculative && keyObserver != null;
+  }
+
   void reportKey(Edge edge, Object key) {
     if (keyObserver != null && edge.input().keySelector() != null) {
       keyObserver.accept(edge, key);

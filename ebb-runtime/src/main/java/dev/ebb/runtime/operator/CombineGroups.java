@@ -5,6 +5,8 @@ import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
+import dev.ebb.api.codec.SelfDescribingCodec;
+import dev.ebb.api.compat.LegacyForm;
 import dev.ebb.runtime.graph.Edge;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -62,7 +64,10 @@ final class CombineGroups implements CallSite {
             .filter(input -> input.target().index() == operator.stage.index())
             .findFirst()
             .orElseThrow();
-    codec = edge.input().codec();
+    codec =
+        LegacyForm.isActive()
+            ? SelfDescribingCodec.enableWithin(edge.input().codec())
+            : edge.input().codec();
   }
 
   Collection<Group> getGroups() {

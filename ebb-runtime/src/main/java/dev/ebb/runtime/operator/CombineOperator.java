@@ -71,6 +71,11 @@ final class CombineOperator extends Operator {
   }
 
   private void process(Object record) {
+    if (chain.isTracingKeys()) {
+      byte[] encoded = codec.toByteArray(record);
+      emit(combine.merger().apply(codec.fromByteArray(encoded), codec.fromByteArray(encoded)));
+      return;
+    }
     groups.addInput(encodesGroups() ? isolateRecord(record) : record, getCallPosition());
     if (groups.getGroups().size() >= MAX_GROUP_COUNT) {
       flushGroups();

@@ -20,6 +20,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,7 @@ sealed class KeyedOperator extends Operator implements KeyedContext<Object, Obje
   /** Checkpoints and migrations wait for a block, so timers catch up only this far in one. */
   private static final int MAX_CATCH_UP_CALLS = 100_000;
 
+  private static final int MAX_TRACED_TIMERS = 4;
   private static final String PROCESSING_TIME_SUFFIX = "/processing-time";
 
   private final KeyedProcessFunction<Object, Object, Object> function;
@@ -102,10 +104,26 @@ sealed class KeyedOperator extends Operator implements KeyedContext<Object, Obje
   final void commitCall() {
     chain.state.rethrowMiss();
     if (chain.isSpeculative) {
+      if (chain.isTracingKeys() && chain.topology.graph().feedsKeySelector(stage)) {
+        traceTimers(timers, function::onTimer);
+        traceTimers(processingTimeTimers, function::onProcessingTimeTimer);
+      }
       keys.rollback();
     } else {
       keys.commit();
     }
+  }
+
+  /** Fires the current key's first timers early, within a call that is undone. */
+  private void traceTimers(@Nullable StageTimers source, BiConsumer<Long, KeyedOperator> callback) {
+    try {
+      for (int count = 0; source != null && count < MAX_TRACED_TIMERS; count++) {
+        source.takeFirstTimer().ifPresent(timeMs -> callback.accept(timeMs, this));
+      }
+    } catch (Exception | AssertionError _) {
+      // A correct function may reject a timer that is not due.
+    }
+    chain.state.rethrowMiss();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.ebb.runtime.schema;
 
+import dev.ebb.api.codec.DeclaredType;
 import dev.ebb.api.codec.DecodingException;
 import dev.ebb.api.codec.Schema;
 import dev.ebb.api.codec.Schema.BuiltIn;
@@ -47,6 +48,10 @@ final class SchemaComparator {
   final ResolvedSchema writtenRoot;
   final ResolvedSchema expectedRoot;
   final List<Change> changes = new ArrayList<>();
+
+  /** See {@link SchemaConversion#getValueChanges}. */
+  final List<Change> valueChanges = new ArrayList<>();
+
   final Set<Field> removedFields = new HashSet<>();
   final Set<String> recordRenames = new TreeSet<>();
   final Set<String> documentRenames = new TreeSet<>();
@@ -58,6 +63,8 @@ final class SchemaComparator {
 
   /** The schemas of the versions after the one that wrote the value, oldest first. */
   private final List<Schema> laterRoots;
+
+  private int removedFieldCount;
 
   private final boolean adaptsTypes = !ReplayRules.FIXED_FIELD_TYPES.isActive();
 
@@ -113,8 +120,11 @@ final class SchemaComparator {
 
   private Converter compareDefinitions(Schema written, Schema expected, Location location) {
     return switch (written) {
-      case Scalar _, BuiltIn _, Dynamic _, Opaque _ when written.equals(expected) ->
-          Converter.ofIdentity();
+      case Scalar _, BuiltIn _, Opaque _ when written.equals(expected) -> Converter.ofIdentity();
+      case Dynamic from when expected instanceof Dynamic to -> {
+        checkDeclaration(from.declaredType(), to, location);
+        yield Converter.ofIdentity();
+      }
       case RecordOf from when expected instanceof RecordOf to && canReadRecord(from, to) ->
           compareRecords(from, to, location);
       case UnionOf from when expected instanceof UnionOf to -> compareUnions(from, to);
@@ -144,16 +154,25 @@ final class SchemaComparator {
       return adapter;
     }
     if (expected instanceof UnionOf union) {
-      int tag = findVariant(union, variant -> canReadClass(written, variant));
+      int tag = findVariant(union, written, variant -> canReadClass(written, variant));
       if (tag < 0) {
         return null;
       }
       addTypeChange(Severity.COMPATIBLE, written, expected, location);
-      return Converter.toVariant(
-          tag, compareSchemas(written, union.variants().get(tag).schema(), location));
+      Schema variant = union.variants().get(tag).schema();
+      if (!hasSameName(written, variant)) {
+        valueChanges.add(
+            new Change(
+                Severity.LOSSY,
+                "%s, whose subtype %s would read its values"
+                    .formatted(
+                        describeTypeChange(written, expected, location),
+                        Schemas.describeType(variant))));
+      }
+      return Converter.toVariant(tag, compareSchemas(written, variant, location));
     }
     if (written instanceof UnionOf union) {
-      int tag = findVariant(union, variant -> canReadClass(variant, expected));
+      int tag = findVariant(union, expected, variant -> canReadClass(variant, expected));
       if (tag < 0) {
         return null;
       }
@@ -162,10 +181,10 @@ final class SchemaComparator {
           compareSchemas(union.variants().get(tag).schema(), expected, location),
           addTypeChange(Severity.LOSSY, written, expected, location));
     }
-    if (expected instanceof ObjectOf(_, Schema content)
-        && content.getClass() == written.getClass()) {
+    if (expected instanceof ObjectOf object && object.content().getClass() == written.getClass()) {
       addTypeChange(Severity.COMPATIBLE, written, expected, location);
-      return Converter.toInstance(compareSchemas(written, content, location));
+      checkElements(written, object, location);
+      return Converter.toInstance(compareSchemas(written, object.content(), location));
     }
     if (written instanceof ObjectOf(_, Schema content)
         && content.getClass() == expected.getClass()) {
@@ -187,7 +206,8 @@ final class SchemaComparator {
           addFailure(Severity.LOSSY, location.description + " is no longer nullable"));
     }
     List<Schema> untyped = new Dynamic().getVariants().listChildren();
-    if (expected instanceof Dynamic && untyped.contains(written)) {
+    if (expected instanceof Dynamic dynamic && untyped.contains(written)) {
+      checkDeclaration(DeclaredType.ofBuiltIn(written), dynamic, location);
       addTypeChange(Severity.COMPATIBLE, written, expected, location);
       return Converter.toVariant(untyped.indexOf(written), Converter.ofIdentity());
     }
@@ -212,12 +232,26 @@ final class SchemaComparator {
         && (other == Scalar.STRING || other == Scalar.BYTES);
   }
 
-  private static int findVariant(UnionOf union, Predicate<Schema> condition) {
+  /**
+   * Of several variants that meet {@code condition}, it takes the one with the name of {@code
+   * type}.
+   */
+  private static int findVariant(UnionOf union, Schema type, Predicate<Schema> condition) {
     int[] tags =
         IntStream.range(0, union.variants().size())
             .filter(tag -> condition.test(union.variants().get(tag).schema()))
             .toArray();
+    if (tags.length > 1 && !ReplayRules.AMBIGUOUS_SUBTYPES.isActive()) {
+      tags =
+          Arrays.stream(tags)
+              .filter(tag -> hasSameName(type, union.variants().get(tag).schema()))
+              .toArray();
+    }
     return tags.length == 1 ? tags[0] : -1;
+  }
+
+  private static boolean hasSameName(Schema first, Schema second) {
+    return Schemas.describeType(first).equals(Schemas.describeType(second));
   }
 
   private boolean canReadClass(Schema written, Schema expected) {
@@ -234,7 +268,7 @@ final class SchemaComparator {
   }
 
   private boolean isSameRecord(RecordOf written, RecordOf expected) {
-    return Schemas.describeType(written).equals(Schemas.describeType(expected))
+    return hasSameName(written, expected)
         || (adaptsTypes
             ? countMatches(written, expected)
                 == Math.max(written.fields().size(), expected.fields().size())
@@ -285,6 +319,7 @@ final class SchemaComparator {
       if (to < 0 || discardedFields.contains(new Field(written, field.name()))) {
         addChange(Severity.COMPATIBLE, prefix + field.name() + " is removed");
         removedFields.add(new Field(written, field.name()));
+        removedFieldCount++;
       } else {
         var fieldLocation = new Location(prefix + field.name(), /* isField= */ true);
         fields[to] =
@@ -399,6 +434,7 @@ final class SchemaComparator {
       addTypeChange(
           dropsDuplicates ? Severity.LOSSY : Severity.COMPATIBLE, written, expected, location);
     }
+    checkElements(written, expected, location);
     var addedFields = new BitSet();
     if (written.content() instanceof RecordOf from && expected.content() instanceof RecordOf to) {
       addedFields.set(0, to.fields().size());
@@ -410,10 +446,37 @@ final class SchemaComparator {
         }
       }
     }
-    return Converter.ofInstance(
-        Schemas.describeType(expected),
-        compareSchemas(written.content(), expected.content(), location),
-        addedFields);
+    int previousRemovalCount = removedFieldCount;
+    Converter content = compareSchemas(written.content(), expected.content(), location);
+    if (removedFieldCount > previousRemovalCount && ContainerChanges.mayBeSet(expected)) {
+      valueChanges.add(
+          new Change(
+              Severity.LOSSY,
+              location.description
+                  + " has a set whose elements lose a field, and so may become equal"));
+    }
+    return Converter.ofInstance(Schemas.describeType(expected), content, addedFields);
+  }
+
+  private void checkElements(Schema written, ObjectOf expected, Location location) {
+    String writtenName = written instanceof ObjectOf object ? object.containerName() : "";
+    if (ContainerChanges.mayLoseElements(writtenName, expected, expectedRoot)) {
+      valueChanges.add(new Change(Severity.LOSSY, describeTypeChange(written, expected, location)));
+    }
+  }
+
+  /** No value of a final class fits, while that of another type may have a subclass that does. */
+  private void checkDeclaration(DeclaredType written, Dynamic expected, Location location) {
+    expected
+        .declaredType()
+        .findMismatch(written)
+        .ifPresent(
+            part ->
+                valueChanges.add(
+                    new Change(
+                        part.isFinal() ? Severity.INCOMPATIBLE : Severity.LOSSY,
+                        "%s changes from %s to %s"
+                            .formatted(location.description, written, expected.declaredType()))));
   }
 
   private Converter compareDocuments(Document written, Document expected) {

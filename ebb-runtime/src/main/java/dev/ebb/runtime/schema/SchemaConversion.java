@@ -135,6 +135,15 @@ public final class SchemaConversion {
     return List.copyOf(comparator.changes);
   }
 
+  /**
+   * Returns the changes after which the bytes are converted, but the decoded value drops, misreads
+   * or cannot hold a part. They depend on declarations that are not stored, so only a deploy may
+   * use them.
+   */
+  public List<Change> getValueChanges() {
+    return List.copyOf(comparator.valueChanges);
+  }
+
   /** Describes each field that is removed from a record that also gains one, as in a rename. */
   public List<String> getProbableRenames() {
     return Stream.concat(comparator.recordRenames.stream(), comparator.documentRenames.stream())

@@ -35,6 +35,8 @@ final class FieldConversionTest {
     record Trip(Stop first, List<Stop> stops, Map<String, Stop> stopsByName) {}
 
     record Click(String page) {}
+
+    record Visit(Click event) {}
   }
 
   private interface After {
@@ -50,6 +52,14 @@ final class FieldConversionTest {
     }
 
     record Trip(Map<String, Stop> stopsByName, Deque<Stop> stops, Optional<String> driver) {}
+
+    sealed interface Similar {
+      record Scroll(String page) implements Similar {}
+
+      record Click(String page) implements Similar {}
+    }
+
+    record Visit(Similar event) {}
 
     sealed interface Event {}
 
@@ -103,6 +113,20 @@ final class FieldConversionTest {
     assertThatThrownBy(
             () -> convertValue(new After.Price(1L, Math.PI, BigDecimal.ONE, 1), Before.Price.class))
         .hasMessageContaining("field Price.weight changes from double to float");
+  }
+
+  @Test
+  void readsRecordAsTheSubtypeWithItsName() {
+    var click = new Before.Click("home");
+
+    assertThat(convertValue(new Before.Visit(click), After.Visit.class).event())
+        .isInstanceOf(After.Similar.Click.class);
+    // See ReplayRules.AMBIGUOUS_SUBTYPES.
+    assertThat(
+            Revision.V4
+                .call(() -> compareTypes(Before.Visit.class, After.Visit.class))
+                .findIncompatibility())
+        .isPresent();
   }
 
   @Test

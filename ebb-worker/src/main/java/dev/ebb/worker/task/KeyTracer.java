@@ -12,7 +12,10 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 
-/** Runs a block without effect, one record at a time, and collects the keys that it selects. */
+/**
+ * Runs a block without effect, one record at a time, and collects the keys that it selects. The
+ * timers of a record's key fire at once, and a combine emits at once.
+ */
 final class KeyTracer {
   private final Topology topology;
   private final ChainExecutor executor;

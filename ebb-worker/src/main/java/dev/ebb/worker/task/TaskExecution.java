@@ -119,10 +119,10 @@ final class TaskExecution implements ScheduledTask {
   }
 
   void finishBlock(Block block) {
-    // Only the version that parsed them can read the parsed records of a replay.
-    if (block.countRecords() > 0
-        && !block.isParsed()
-        && getCallGuard().listSkippedCalls().isEmpty()
+    if (!getCallGuard().listSkippedCalls().isEmpty()) {
+      sample.clear(); // A trial of its records could set and fire the skipped timer.
+    } else if (block.countRecords() > 0
+        && !block.isParsed() // Only the version that parsed them can read such records.
         && runner.getBlockAgeNanos() < MAX_SAMPLE_NANOS) {
       sample.offerBlock(block);
     }

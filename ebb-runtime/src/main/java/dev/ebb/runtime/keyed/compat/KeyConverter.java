@@ -9,6 +9,7 @@ import dev.ebb.runtime.keyed.KeyCodecs;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Converts keys or names from the {@link LegacyForm} to the canonical encoding of their codec. */
 final class KeyConverter<K> {
@@ -26,6 +27,22 @@ final class KeyConverter<K> {
   /** Reads one key from {@code stored}, and throws whatever the pipeline's codec throws. */
   Bytes convertKey(Decoder stored) {
     return Bytes.wrap(codec.toByteArray(legacyCodec.decode(stored)));
+  }
+
+  /** Returns whether both forms have the same bytes. */
+  boolean isIdentity() {
+    return isIdentity;
+  }
+
+  /** Returns the codec of the converted keys. */
+  Codec<K> getCodec() {
+    return codec;
+  }
+
+  /** Returns what the legacy encoding of {@code key} is converted to, or null if that fails. */
+  @Nullable Bytes tryConvertCopy(K key) {
+    return KeyCodecs.tryEncodeKey(
+        codec, () -> legacyCodec.fromByteArray(legacyCodec.toByteArray(key)));
   }
 
   /** Throws unless the legacy encoding of {@code key} can be converted. */

@@ -32,6 +32,7 @@ final class KeyMove {
       EncodedState target,
       DeadlineQueue expiry,
       KeyConflicts conflicts,
+      ConvertedKeys convertedKeys,
       String legacyTable,
       @Nullable KeyConverter<?> names,
       long expiredThroughMs) {}
@@ -158,6 +159,9 @@ final class KeyMove {
               .formatted(describeName(tableName, legacyName), e);
       return hasExpired(findLegacyDeadline(tableName, legacyName))
           || addConflict(tableName, conflict) != KeyConflicts.Resolution.UNDECIDED;
+    }
+    if (context.names != null) {
+      context.convertedKeys.addName(key, tableName, name);
     }
     String conflict = conflictFinder.apply(name);
     return copyEntry(

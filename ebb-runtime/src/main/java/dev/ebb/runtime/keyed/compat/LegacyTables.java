@@ -1,6 +1,7 @@
 package dev.ebb.runtime.keyed.compat;
 
 import dev.ebb.api.compat.LegacyForm;
+import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.runtime.keyed.TaskState;
 import dev.ebb.runtime.schema.Schemas;
 import java.util.Locale;
@@ -36,12 +37,20 @@ final class LegacyTables {
 
   /** Renames the tables, which reads no entry. */
   static void startUpgrade(TaskState state, boolean convertsKeys) {
+    boolean hasLegacyTables = false;
     for (String name : state.getTableNames()) {
       String kind = getKind(name);
       if ((convertsKeys && (KEYED_KINDS.contains(kind) || DERIVED_KINDS.contains(kind)))
           || hasLegacyNames(state, kind.equals("ttl") ? getOwnerTable(name) : name)) {
         state.renameTable(name, toLegacy(name));
+        hasLegacyTables = true;
       }
+    }
+    // LegacyKeyCodec finds the altered keys of a task that release 0.1.0 has run.
+    if (hasLegacyTables
+        && !state.getSchemas().hasLegacyKeys()
+        && !ReplayRules.UNMATCHED_CONVERTED_KEYS.isActive()) {
+      state.openTable(ConvertedKeys.TABLE_NAME);
     }
     if (convertsKeys) {
       state.getSchemas().clearStageKeys();

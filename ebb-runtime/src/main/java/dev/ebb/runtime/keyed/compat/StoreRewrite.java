@@ -168,6 +168,7 @@ final class StoreRewrite {
         new EncodedState(state, keyType.codec().getSchema()),
         expiry,
         conflicts,
+        new ConvertedKeys(state),
         legacyTable,
         namesByTable.get(legacyTable),
         expiredThroughMs);

@@ -100,6 +100,9 @@ final class TableRewrite {
     int keyOffset = entry.key().length() - suffix.getRemaining();
     Bytes key = keys.convertKey(suffix);
     int keyLength = entry.key().length() - suffix.getRemaining() - keyOffset;
+    if (!keys.isIdentity()) {
+      context.convertedKeys().addKey(key);
+    }
     var move =
         new KeyMove(
             context,

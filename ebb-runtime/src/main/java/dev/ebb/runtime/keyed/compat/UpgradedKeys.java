@@ -10,13 +10,14 @@ import dev.ebb.runtime.keyed.KeyForm;
 import dev.ebb.runtime.keyed.StateExpiry;
 import dev.ebb.runtime.keyed.TaskState;
 import java.util.IdentityHashMap;
+import java.util.Optional;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The form of a task whose upgrade has started. Its keys are canonical, except that those of
- * release 0.1.0 have lost information, so that only the key of a record can find them.
+ * The form of a task whose upgrade has started. Its keys are canonical, except those that have lost
+ * information in JSON or in release 0.1.0, so that only the key of a record can find them.
  */
 final class UpgradedKeys implements KeyForm {
   private final TaskState state;
@@ -24,6 +25,13 @@ final class UpgradedKeys implements KeyForm {
   private final CanonicalKeys canonical;
   private final @Nullable LegacyKeys firstRelease;
   private final KeyForm entries;
+  private final ConvertedKeys convertedKeys;
+  private final Codec<Object> entryCodec;
+
+  /** The results of {@link ConvertedKeys#findKey} in the current batch. */
+  private final IdentityHashMap<Object, Optional<Bytes>> convertedEncodings =
+      new IdentityHashMap<>();
+
   private final @Nullable StoreRewrite rewrite;
   private final LongSupplier clock;
 
@@ -37,11 +45,23 @@ final class UpgradedKeys implements KeyForm {
     canonical = new CanonicalKeys(state, codec);
     firstRelease = state.getSchemas().hasLegacyKeys() ? new LegacyKeys(state, codec) : null;
     entries = firstRelease == null ? canonical : firstRelease;
+    convertedKeys = new ConvertedKeys(state);
+    var converter = new KeyConverter<>(codec);
+    entryCodec =
+        convertedKeys.isEnabled() && !converter.isIdentity()
+            ? ConvertedKeys.wrapCodec(
+                entries.getEntryCodec(),
+                key ->
+                    convertedEncodings
+                        .computeIfAbsent(
+                            key, _ -> Optional.ofNullable(convertedKeys.findKey(converter, key)))
+                        .orElse(null))
+            : entries.getEntryCodec();
   }
 
   @Override
   public Codec<Object> getEntryCodec() {
-    return entries.getEntryCodec();
+    return entryCodec;
   }
 
   /** Only the wakeups of converted keys have been rebuilt. */
@@ -64,9 +84,14 @@ final class UpgradedKeys implements KeyForm {
       return new NamedTable<>(
           LegacyTables.toLegacy(tableName), new StoredNames<>(LegacyCodec.bindCodec(nameCodec)));
     }
-    return firstRelease == null
-        ? canonical.openNamedTable(tableName, nameCodec, currentKey)
-        : firstRelease.wrapNames(tableName, nameCodec, currentKey);
+    if (firstRelease != null) {
+      return firstRelease.wrapNames(tableName, nameCodec, currentKey);
+    }
+    return convertedKeys.isEnabled()
+            && state.getTable(LegacyTables.toLegacy(tableName)).exists()
+            && LegacyTables.hasLegacyNames(state, tableName)
+        ? openConvertedTable(tableName, new KeyConverter<>(nameCodec), currentKey)
+        : canonical.openNamedTable(tableName, nameCodec, currentKey);
   }
 
   @Override
@@ -77,6 +102,9 @@ final class UpgradedKeys implements KeyForm {
   @Override
   public void beginBatch() {
     entries.beginBatch();
+    if (!convertedEncodings.isEmpty()) {
+      convertedEncodings.clear();
+    }
   }
 
   @Override
@@ -89,6 +117,16 @@ final class UpgradedKeys implements KeyForm {
     if (rewrite != null) {
       rewrite.cancelRequest();
     }
+  }
+
+  private <M> NamedTable<M> openConvertedTable(
+      String tableName, KeyConverter<M> converter, Supplier<Object> currentKey) {
+    Supplier<Bytes> owner = () -> Bytes.wrap(entryCodec.toByteArray(currentKey.get()));
+    return new NamedTable<>(
+        tableName,
+        ConvertedKeys.wrapCodec(
+            converter.getCodec(),
+            name -> convertedKeys.findName(converter, name, tableName, owner)));
   }
 
   private boolean isInLegacyTable(String tableName, Object key) {

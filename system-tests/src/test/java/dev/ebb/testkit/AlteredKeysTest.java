@@ -1,0 +1,155 @@
+package dev.ebb.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import com.fasterxml.jackson.annotation.Nulls;
+import dev.ebb.api.Format;
+import dev.ebb.api.KeyType;
+import dev.ebb.api.KeyedContext;
+import dev.ebb.api.KeyedProcessFunction;
+import dev.ebb.api.Pipeline;
+import dev.ebb.api.codec.Codecs;
+import dev.ebb.api.compat.Revision;
+import dev.ebb.api.state.BlobState;
+import dev.ebb.api.state.MapState;
+import dev.ebb.api.state.ValueState;
+import dev.ebb.json.Json;
+import java.time.Duration;
+import java.time.LocalTime;
+import java.util.List;
+import java.util.Objects;
+import java.util.Random;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Upgrades the state of keys, map keys and blob names that come back altered from their JSON. */
+class AlteredKeysTest {
+  @JsonInclude(JsonInclude.Include.NON_EMPTY)
+  record EmptyText(String id, String variant) {}
+
+  @JsonInclude(JsonInclude.Include.NON_EMPTY)
+  record EmptyList(String id, List<String> tags) {}
+
+  record DefaultValue(String id, @JsonInclude(JsonInclude.Include.NON_DEFAULT) String variant) {}
+
+  record NullAsEmpty(String id, @JsonSetter(nulls = Nulls.AS_EMPTY) @Nullable String variant) {}
+
+  record Variant(String name) {}
+
+  record NullUnwrapped(String id, @JsonUnwrapped @Nullable Variant variant) {}
+
+  record IgnoredField(String id, @JsonIgnore String variant) {}
+
+  record PatternedTime(String id, @JsonFormat(pattern = "HH:mm") LocalTime time) {}
+
+  record Case<K>(Class<K> type, Function<String, K> keyFactory) {
+    @Override
+    public String toString() {
+      return type.getSimpleName();
+    }
+  }
+
+  static List<Case<?>> listCases() {
+    return List.of(
+        new Case<>(EmptyText.class, id -> new EmptyText(id, "")),
+        new Case<>(EmptyList.class, id -> new EmptyList(id, List.of())),
+        new Case<>(DefaultValue.class, id -> new DefaultValue(id, "")),
+        new Case<>(NullAsEmpty.class, id -> new NullAsEmpty(id, null)),
+        new Case<>(NullUnwrapped.class, id -> new NullUnwrapped(id, null)),
+        new Case<>(IgnoredField.class, id -> new IgnoredField(id, "red")),
+        new Case<>(PatternedTime.class, id -> new PatternedTime(id, LocalTime.of(1, 2, 3))));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listCases")
+  void findsStateAndTimers(Case<?> keys) {
+    for (boolean hasCacheMisses : List.of(false, true)) {
+      SingleTask task = upgradeTask(keys, "a", "a", "b");
+      task.faults = hasCacheMisses ? new Random(0) : null;
+
+      task.runBlock(Revision.LATEST, "a", "b", "c", "c", "a");
+      task.advanceTime(1000);
+
+      assertThat(task.listErrors()).isEmpty();
+      assertThat(task.getTexts("results"))
+          .containsExactlyInAnyOrder(
+              "3 3 3", "2 2 2", "1 1 1", "2 2 2", "4 4 4", "timer 4", "timer 2", "timer 2");
+    }
+  }
+
+  @Test
+  void separatesNewKeysThatJsonWouldMerge() {
+    var keys =
+        new Case<>(
+            IgnoredField.class, text -> new IgnoredField(text.substring(0, 1), text.substring(1)));
+    SingleTask task = upgradeTask(keys, "a1");
+
+    task.runBlock(Revision.LATEST, "a1", "b1", "b2");
+
+    assertThat(task.getTexts("results")).containsExactly("2 2 2", "1 1 1", "1 1 1");
+  }
+
+  /** See {@link dev.ebb.api.compat.ReplayRules#UNMATCHED_CONVERTED_KEYS}. */
+  @Test
+  void replaysBlockOfFourthReleaseWithoutThatState() {
+    SingleTask task = upgradeTask(listCases().getFirst(), "a");
+
+    task.runBlock(Revision.V4, "a");
+
+    assertThat(task.getTexts("results")).containsExactly("1 1 1");
+  }
+
+  private static <K> SingleTask upgradeTask(Case<K> keys, String... records) {
+    Format<K> format = Json.createFormat(keys.type);
+    Consumer<Pipeline> definition =
+        pipeline ->
+            pipeline
+                .readFrom("ids")
+                .map("parse", Format.TEXT::readValue, Codecs.STRING)
+                .keyBy(keys.keyFactory::apply, KeyType.of(format, _ -> ""))
+                .process(
+                    "count", new Counter<>(format, keys.keyFactory.apply("name")), Codecs.STRING)
+                .sinkTo("results", Format.TEXT::toMessage);
+    SingleTask task = SingleTask.createLegacy(1, List.of(), definition);
+    task.runBlock(Revision.V3, records);
+    task.deployVersion(definition);
+    task.getTexts("results").clear();
+    return task;
+  }
+
+  /** Counts in a value, a mapping and a blob's length. Its calls create the descriptors. */
+  private record Counter<K>(Format<K> format, K name)
+      implements KeyedProcessFunction<K, String, String> {
+    static final ValueState.Descriptor<Integer> COUNT =
+        new ValueState.Descriptor<>("count", Codecs.INT, 0);
+
+    @Override
+    public void process(String text, KeyedContext<K, String> context) {
+      ValueState<Integer> count = context.getState(COUNT);
+      MapState<K, Integer> map =
+          context.getState(
+              new MapState.Descriptor<>("map", format, Codecs.INT).withTtl(Duration.ofHours(1)));
+      BlobState<K> blobs = context.getState(new BlobState.Descriptor<>("blobs", format));
+      int length = Math.max(0, blobs.read(name, 0, new byte[0], 0)) + 1;
+      count.set(count.get() + 1);
+      map.put(name, Objects.requireNonNullElse(map.get(name), 0) + 1);
+      blobs.put(name, new byte[length]);
+      context.setTimer(SingleTask.START_MS + 500);
+      context.emit(count.get() + " " + map.get(name) + " " + length);
+    }
+
+    @Override
+    public void onTimer(long timeMs, KeyedContext<K, String> context) {
+      context.emit("timer " + context.getState(COUNT).get());
+    }
+  }
+}

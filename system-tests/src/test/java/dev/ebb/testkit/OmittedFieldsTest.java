@@ -1,0 +1,92 @@
+package dev.ebb.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import dev.ebb.api.Format;
+import dev.ebb.api.KeyType;
+import dev.ebb.api.Pipeline;
+import dev.ebb.api.codec.Codecs;
+import dev.ebb.api.compat.Revision;
+import dev.ebb.api.state.ValueState;
+import dev.ebb.json.Json;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A version that stays in the legacy form counts in a field that its JSON omits. */
+class OmittedFieldsTest {
+  record Visits(String page, @JsonIgnore int count) {}
+
+  private static final Format<Visits> VISITS = Json.createFormat(Visits.class);
+  private static final ValueState.Descriptor<Visits> STATE =
+      new ValueState.Descriptor<>("visits", VISITS, new Visits("", 0));
+
+  private final SingleTask task =
+      SingleTask.createLegacy(1, List.of(), OmittedFieldsTest::definePipeline);
+
+  @Test
+  void keepsFieldInStateAndThroughTheNextDeploy() {
+    task.runBlock(Revision.LATEST, "home", "home");
+    task.runBlock(Revision.LATEST, "home");
+    task.deployVersion(OmittedFieldsTest::definePipeline);
+    task.runBlock(Revision.LATEST, "home");
+
+    assertThat(task.getTexts("counts")).containsExactly("1", "2", "3", "4");
+  }
+
+  @Test
+  void keepsFieldInBuffer() {
+    task.runBlock(Revision.LATEST, "home");
+    task.runBlock(Revision.LATEST, "home");
+    task.advanceTime(1000);
+
+    assertThat(task.getTexts("sums")).containsExactly("2");
+  }
+
+  @Test
+  void keepsTheBytesThatThePipelineEncodes() {
+    task.runBlock(Revision.LATEST, "home");
+
+    assertThat(task.getTexts("bytes")).containsExactly("\17{\"page\":\"home\"}");
+  }
+
+  /** See {@link dev.ebb.api.compat.ReplayRules#OMITTED_JSON_FIELDS}. */
+  @Test
+  void replaysBlockOfFourthReleaseWithoutThatField() {
+    task.runBlock(Revision.V4, "home");
+    task.runBlock(Revision.V4, "home");
+
+    assertThat(task.getTexts("counts")).containsExactly("1", "1");
+  }
+
+  private static void definePipeline(Pipeline pipeline) {
+    var visits =
+        pipeline
+            .readFrom("pages")
+            .map("parse", message -> new Visits(Format.TEXT.readValue(message), 1), VISITS);
+    visits.sinkTo(
+        "bytes",
+        each ->
+            Format.TEXT.toMessage(new String(VISITS.toByteArray(each), StandardCharsets.UTF_8)));
+    visits
+        .combine(
+            "sum",
+            Visits::page,
+            (first, second) -> new Visits(first.page, first.count + second.count),
+            Duration.ofSeconds(1))
+        .sinkTo("sums", sum -> Format.TEXT.toMessage(Integer.toString(sum.count)));
+    visits
+        .keyBy(Visits::page, KeyType.STRING)
+        .<String>process(
+            "count",
+            (visit, context) -> {
+              var total = new Visits(visit.page, context.getState(STATE).get().count + 1);
+              context.getState(STATE).set(total);
+              context.emit(Integer.toString(total.count));
+            },
+            Codecs.STRING)
+        .sinkTo("counts", Format.TEXT::toMessage);
+  }
+}
