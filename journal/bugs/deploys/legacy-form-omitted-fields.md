@@ -8,4 +8,4 @@
 - **A wrong guess.** All stored values seemed to pass `SelfDescribingCodec.enableWithin`. The test of a combine's buffer showed that its groups did not.
 - **Remains.** A value that the binary codec refuses, such as one with a `Runnable` field, has no exact form, and keeps only its JSON. So does a value of a mapper that writes no text.
 - **Test.** `OmittedFieldsTest`.
-- **Cost.** In such a version, each write also parses the JSON and encodes the value twice. COSTFIELDS The class of a value with the binary form cannot be renamed: its read then throws.
+- **Cost.** In such a version, each write also parses the JSON and encodes the value twice. A count in a two-field record, in memory on a busy machine, took 1.7, 1.9 and 1.7 µs per record without that, and 2.7, 2.5 and 3.1 µs with it, in alternate runs. The class of a value with the binary form cannot be renamed: its read then throws.

@@ -9,4 +9,4 @@
 - **Remains.** A task that 0.4.0 has rewritten has no record of its keys, so state that it has hidden stays hidden.
   If a class rejects all samples, and reads one key as another with different JSON, those two share their state.
 - **Test.** `AlteredKeysTest`, `FormUpgradeIT`.
-- **Cost.** COSTKEYS
+- **Cost.** One more entry per converted key or name, which is never deleted, and a JSON round trip per record in such a task. A count under a two-field key, in memory on a busy machine, took 0.7, 1.2 and 1.1 µs per record without the lookup, and 2.6, 1.8 and 2.0 µs with it, in alternate runs.

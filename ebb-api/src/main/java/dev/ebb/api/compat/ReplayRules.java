@@ -102,6 +102,8 @@ public enum ReplayRules {
   FIXED_FIELD_TYPES(Revision.V3),
   /** A class cannot become a subtype if another subtype has the same fields. */
   AMBIGUOUS_SUBTYPES(Revision.V4),
+  /** A null stays null when its field becomes an {@code Optional}. */
+  NULL_AS_NULL_OPTIONAL(Revision.V4),
 
   // Keyed state
 

@@ -128,6 +128,11 @@ final class SchemaComparator {
       case RecordOf from when expected instanceof RecordOf to && canReadRecord(from, to) ->
           compareRecords(from, to, location);
       case UnionOf from when expected instanceof UnionOf to -> compareUnions(from, to);
+      case NullableOf(Schema from)
+          when expected instanceof NullableOf(Schema to)
+              && location.isField
+              && becomesOptional(from, to) ->
+          addNullability(written, to, location);
       case NullableOf(Schema from) when expected instanceof NullableOf(Schema to) ->
           Converter.ofElements(compareSchemas(from, to, location));
       case ListOf(Schema from) when expected instanceof ListOf(Schema to) ->
@@ -197,8 +202,7 @@ final class SchemaComparator {
 
   private @Nullable Converter adaptField(Schema written, Schema expected, Location location) {
     if (expected instanceof NullableOf(Schema value)) {
-      addChange(Severity.COMPATIBLE, location.description + " becomes nullable");
-      return Converter.ofRecord(List.of(compareSchemas(written, value, location)));
+      return addNullability(written, value, location);
     }
     if (written instanceof NullableOf(Schema value)) {
       return Converter.fromNullable(
@@ -224,6 +228,18 @@ final class SchemaComparator {
       return to.createConverter(addTypeChange(severity, written, expected, location));
     }
     return null;
+  }
+
+  private Converter addNullability(Schema written, Schema expectedValue, Location location) {
+    addChange(Severity.COMPATIBLE, location.description + " becomes nullable");
+    return Converter.ofRecord(List.of(compareSchemas(written, expectedValue, location)));
+  }
+
+  /** An {@code Optional} has the schema of its nullable content, and may itself be null. */
+  private boolean becomesOptional(Schema writtenValue, Schema expectedValue) {
+    return !ReplayRules.NULL_AS_NULL_OPTIONAL.isActive()
+        && !(writtenRoot.resolvePart(writtenValue) instanceof NullableOf)
+        && expectedRoot.resolvePart(expectedValue) instanceof NullableOf;
   }
 
   /** A {@code Format.of} must read its earlier forms itself. */

@@ -37,6 +37,8 @@ final class FieldConversionTest {
     record Click(String page) {}
 
     record Visit(Click event) {}
+
+    record User(@Nullable String nickname) {}
   }
 
   private interface After {
@@ -60,6 +62,8 @@ final class FieldConversionTest {
     }
 
     record Visit(Similar event) {}
+
+    record User(@Nullable Optional<String> nickname) {}
 
     sealed interface Event {}
 
@@ -127,6 +131,18 @@ final class FieldConversionTest {
                 .call(() -> compareTypes(Before.Visit.class, After.Visit.class))
                 .findIncompatibility())
         .isPresent();
+  }
+
+  @Test
+  void readsNullAsEmptyOptional() {
+    assertThat(convertValue(new Before.User(null), After.User.class).nickname()).isEmpty();
+    assertThat(convertValue(new Before.User("a"), After.User.class).nickname()).contains("a");
+    // See ReplayRules.NULL_AS_NULL_OPTIONAL.
+    assertThat(
+            Revision.V4
+                .call(() -> convertValue(new Before.User(null), After.User.class))
+                .nickname())
+        .isNull();
   }
 
   @Test
