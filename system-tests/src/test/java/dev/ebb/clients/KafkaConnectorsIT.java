@@ -1,11 +1,18 @@
 package dev.ebb.clients;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import dev.ebb.api.Message;
+import dev.ebb.api.sink.Sink;
+import dev.ebb.api.sink.SinkBatch;
+import dev.ebb.api.sink.SinkContext;
+import dev.ebb.api.sink.SinkWriter;
 import dev.ebb.benchmarks.cluster.CpuSet;
 import dev.ebb.benchmarks.cluster.FreePorts;
 import dev.ebb.benchmarks.cluster.LocalCluster;
+import dev.ebb.connectors.kafka.KafkaSinkFactory;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -101,6 +108,7 @@ class KafkaConnectorsIT {
               .mapToObj(index -> new TopicPartition("out", index))
               .toList());
       producer.initTransactions();
+      verifyStartFencesWritersThatNoGroupNames(admin);
 
       String source =
           "source telemetry --kafka-topic in --kafka-group monitored --url "
@@ -134,6 +142,21 @@ class KafkaConnectorsIT {
       restoredCluster.stop();
     }
     assertThat(receivedByKey).isEqualTo(sentByKey);
+  }
+
+  private void verifyStartFencesWritersThatNoGroupNames(Admin admin) throws Exception {
+    admin.createTopics(List.of(new NewTopic("fenced", 1, (short) 1))).all().get();
+    var context =
+        new SinkContext("recovered", "out", "fenced", Map.of("bootstrap.servers", broker));
+    List<SinkBatch> batches = List.of(new SinkBatch(0, 0, 1, List.of(new Message(null, null))));
+    try (Sink sink = new KafkaSinkFactory().createSink(context)) {
+      await().atMost(Program.TIMEOUT).ignoreExceptions().untilAsserted(sink::prepareTarget);
+      try (SinkWriter writer = sink.openWriter("forgotten")) {
+        sink.prepareTarget();
+
+        assertThatThrownBy(() -> writer.writeBatches(batches)).isInstanceOf(IOException.class);
+      }
+    }
   }
 
   /** Returns the Kafka port of a copy of {@code original} with another shard count. */

@@ -11,7 +11,8 @@ import java.util.SequencedMap;
  *
  * <p>A paused worker can still write after its partitions have moved. So either {@link
  * #fenceWriter} must stop it, or a write must fail unless the target has each {@link
- * SinkBatch#storedOffset}. A target that can lose committed writes must do the latter.
+ * SinkBatch#storedOffset}. A target that can lose committed writes must do the latter. That also
+ * stops a writer that Ebb has forgotten, as after {@code ebb recover}.
  */
 public interface TransactionalSink extends Sink {
   /**

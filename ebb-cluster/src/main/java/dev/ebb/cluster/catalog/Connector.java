@@ -1,5 +1,7 @@
 package dev.ebb.cluster.catalog;
 
+import dev.ebb.api.compat.Revision;
+import dev.ebb.api.compat.Since;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,13 +11,15 @@ import org.jspecify.annotations.Nullable;
  * @param revision a random number that every start replaces
  * @param rewindTimeMs the time to which the next preparation moves a source, or null
  * @param assignment the result of a source's latest preparation, or null
+ * @param rewindId a random number that identifies the pending rewind, or 0
  */
 public record Connector(
     ConnectorDefinition definition,
     long revision,
     State state,
     @Nullable Long rewindTimeMs,
-    @Nullable SourceAssignment assignment) {
+    @Nullable SourceAssignment assignment,
+    @Since(Revision.V5) long rewindId) {
   /** Only the first two have settings. */
   public enum State {
     PREPARING,
@@ -47,10 +51,10 @@ public record Connector(
 
   Connector markStopped(State newState) {
     return new Connector(
-        definition.withoutSettings(), revision, newState, rewindTimeMs, assignment);
+        definition.withoutSettings(), revision, newState, rewindTimeMs, assignment, rewindId);
   }
 
   Connector markPrepared(@Nullable SourceAssignment newAssignment) {
-    return new Connector(definition, revision, State.PREPARED, null, newAssignment);
+    return new Connector(definition, revision, State.PREPARED, null, newAssignment, 0);
   }
 }

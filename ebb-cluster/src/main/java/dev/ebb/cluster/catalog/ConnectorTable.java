@@ -1,5 +1,6 @@
 package dev.ebb.cluster.catalog;
 
+import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.Outcome;
 import dev.ebb.cluster.catalog.Connector.State;
 import java.util.List;
@@ -15,6 +16,8 @@ final class ConnectorTable {
 
   /** All running connectors are announced to the workers in one message. */
   private static final int MAX_TOTAL_BYTES = 4 << 20;
+
+  private static final int REWIND_ID_LEVEL = Revision.V5.getNumber();
 
   private static final Outcome ACCEPTED = new Outcome.Accepted();
   private static final Outcome OUTDATED = new Outcome.Rejected("the connector has changed");
@@ -66,7 +69,7 @@ final class ConnectorTable {
       case ConnectorChange.Release(long commandId) -> releaseConnector(connector, commandId);
       case ConnectorChange.Stop() -> storeConnector(connector.markStopped(State.STOPPED));
       case ConnectorChange.Remove() -> removeConnector(connector, groupId, featureLevel);
-      case ConnectorChange.Rewind rewind -> rewindSource(connector, rewind);
+      case ConnectorChange.Rewind rewind -> rewindSource(connector, rewind, featureLevel);
       case ConnectorChange.Skip skip -> skipRecords(connector, skip);
       case ConnectorChange.PrepareSource prepare -> prepareSource(connector, prepare);
       case ConnectorChange.PrepareSink prepare -> prepareSink(connector, groupId, prepare);
@@ -84,7 +87,7 @@ final class ConnectorTable {
     }
     if (previous == null) {
       return storeConnector(
-          new Connector(definition, start.revision(), State.PREPARING, null, null));
+          new Connector(definition, start.revision(), State.PREPARING, null, null, 0));
     }
     ConnectorDefinition replaced = previous.definition();
     if (!replaced.type().equals(definition.type())
@@ -96,7 +99,7 @@ final class ConnectorTable {
         && !Objects.equals(replaced.owner(), definition.owner())) {
       return new Outcome.Rejected("another user runs the connector '" + definition.name() + "'");
     }
-    return restartConnector(previous, definition, start.revision(), previous.rewindTimeMs());
+    return restartConnector(previous, definition, start.revision());
   }
 
   private boolean hasSpaceFor(ConnectorDefinition added) {
@@ -115,15 +118,17 @@ final class ConnectorTable {
   }
 
   private Outcome restartConnector(
-      Connector previous,
-      ConnectorDefinition definition,
-      long revision,
-      @Nullable Long rewindTimeMs) {
+      Connector previous, ConnectorDefinition definition, long revision) {
     return previous.revision() == revision
         ? ACCEPTED
         : storeConnector(
             new Connector(
-                definition, revision, State.PREPARING, rewindTimeMs, previous.assignment()));
+                definition,
+                revision,
+                State.PREPARING,
+                previous.rewindTimeMs(),
+                previous.assignment(),
+                previous.rewindId()));
   }
 
   private Outcome releaseConnector(Connector connector, long commandId) {
@@ -145,20 +150,23 @@ final class ConnectorTable {
     return ACCEPTED;
   }
 
-  private Outcome rewindSource(Connector connector, ConnectorChange.Rewind rewind) {
+  private Outcome rewindSource(
+      Connector connector, ConnectorChange.Rewind rewind, int featureLevel) {
     if (!connector.definition().isSource()) {
       return new Outcome.Rejected(
           "'" + connector.getName() + "' is a sink; only a source can be rewound");
     }
+    var rewound =
+        new Connector(
+            connector.definition(),
+            connector.revision(),
+            connector.state(),
+            rewind.timeMs(),
+            connector.assignment(),
+            featureLevel < REWIND_ID_LEVEL ? 0 : rewind.revision());
     return connector.isRunning()
-        ? restartConnector(connector, connector.definition(), rewind.revision(), rewind.timeMs())
-        : storeConnector(
-            new Connector(
-                connector.definition(),
-                connector.revision(),
-                connector.state(),
-                rewind.timeMs(),
-                connector.assignment()));
+        ? restartConnector(rewound, connector.definition(), rewind.revision())
+        : storeConnector(rewound);
   }
 
   private Outcome skipRecords(Connector connector, ConnectorChange.Skip skip) {
@@ -169,7 +177,7 @@ final class ConnectorTable {
               + "' is no running sink; a stopped one takes --skip at its start");
     }
     return restartConnector(
-        connector, connector.definition().withSkippedIds(skip.recordIds()), skip.revision(), null);
+        connector, connector.definition().withSkippedIds(skip.recordIds()), skip.revision());
   }
 
   private Outcome prepareSource(Connector connector, ConnectorChange.PrepareSource prepare) {

@@ -2,11 +2,11 @@ package dev.ebb.cluster.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.Outcome;
 import dev.ebb.cluster.catalog.Connector.State;
 import dev.ebb.cluster.catalog.ConnectorDefinition.Settings;
+import dev.ebb.cluster.io.VersionedCodec;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
@@ -74,6 +74,7 @@ class ConnectorTableTest {
     applyChange("source", new ConnectorChange.Rewind(2, 1000));
     startSource("source", 3);
     assertThat(getConnector().rewindTimeMs()).isEqualTo(1000);
+    assertThat(getConnector().rewindId()).isEqualTo(2);
 
     assertThat(applyChange("source", new ConnectorChange.PrepareSource(1, ASSIGNMENT))).isFalse();
     applyChange("source", new ConnectorChange.PrepareSource(3, ASSIGNMENT));
@@ -240,6 +241,7 @@ class ConnectorTableTest {
 
   private static String encodeSnapshot(Catalog.Snapshot snapshot) {
     return new String(
-        Codecs.ofRecord(Catalog.Snapshot.class).toByteArray(snapshot), StandardCharsets.ISO_8859_1);
+        new VersionedCodec<>("a catalog", 1, Catalog.Snapshot.class).toByteArray(snapshot),
+        StandardCharsets.ISO_8859_1);
   }
 }

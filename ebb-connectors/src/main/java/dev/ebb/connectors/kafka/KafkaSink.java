@@ -7,9 +7,12 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 
 /**
@@ -35,6 +38,7 @@ final class KafkaSink implements TransactionalSink {
   public void prepareTarget() throws IOException, InterruptedException {
     try (Admin admin = createAdmin()) {
       OffsetsTopic.prepareTopic(admin, KafkaClients.describeTopic(admin, kafkaTopic));
+      fenceListedWriters(admin);
     }
     fenceProducer(offsetsTopic.getSinkId());
   }
@@ -47,18 +51,18 @@ final class KafkaSink implements TransactionalSink {
   }
 
   @Override
-  @SuppressWarnings("FutureReturnValueIgnored") // A failed send makes the commit fail.
   public void storeStartOffsets(Map<Integer, Long> offsets)
       throws IOException, InterruptedException {
     // It fences a concurrent call, which has thus either committed or never will.
     try (Producer<byte[], byte[]> producer = openProducer(offsetsTopic.getSinkId())) {
       if (!readPositions().containsKey(context.clusterId())) {
-        producer.beginTransaction();
-        offsets.forEach(
-            (partition, offset) ->
-                producer.send(
-                    offsetsTopic.createRecord(partition, offset, /* isFirstStart= */ true)));
-        producer.commitTransaction();
+        commitRecords(
+            producer,
+            offsets.entrySet().stream()
+                .map(
+                    entry ->
+                        offsetsTopic.createRecord(
+                            entry.getKey(), entry.getValue(), /* isFirstStart= */ true)));
       }
     }
   }
@@ -78,7 +82,11 @@ final class KafkaSink implements TransactionalSink {
   public SinkWriter openWriter(String writerId) {
     Producer<byte[], byte[]> producer = openProducer(getTransactionalId(writerId));
     try {
-      producer.partitionsFor(OffsetsTopic.PARTITION.topic());
+      commitRecords(
+          producer,
+          Stream.of(
+              offsetsTopic.createWriterRecord(
+                  getTransactionalId(writerId), /* isFenced= */ false)));
       return new KafkaSinkWriter(
           producer,
           offsetsTopic,
@@ -89,6 +97,29 @@ final class KafkaSink implements TransactionalSink {
       producer.close(Duration.ZERO);
       throw failure;
     }
+  }
+
+  /** The sink's group also names its writers, but a recovery can return it to an earlier state. */
+  @SuppressWarnings("FutureReturnValueIgnored") // After a failed send, the next start fences again.
+  private void fenceListedWriters(Admin admin) throws IOException, InterruptedException {
+    Set<String> transactionalIds = offsetsTopic.readWriters(admin);
+    KafkaClients.awaitResult(
+        admin.fenceProducers(transactionalIds).all(), "cannot fence the sink's earlier writers");
+    Map<String, Object> config = KafkaClients.createConfig(context.properties());
+    config.remove("transactional.id");
+    try (var producer =
+        new KafkaProducer<>(config, new ByteArraySerializer(), new ByteArraySerializer())) {
+      transactionalIds.forEach(
+          id -> producer.send(offsetsTopic.createWriterRecord(id, /* isFenced= */ true)));
+    }
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // A failed send makes the commit fail.
+  private static void commitRecords(
+      Producer<byte[], byte[]> producer, Stream<ProducerRecord<byte[], byte[]>> records) {
+    producer.beginTransaction();
+    records.forEach(producer::send);
+    producer.commitTransaction();
   }
 
   private TimestampLimits fetchTimestampLimits() throws IOException, InterruptedException {

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +15,7 @@ import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitionReassignment;
@@ -23,18 +25,20 @@ import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One sink's offsets in Ebb, in a compacted Kafka topic that all sinks share. */
+/** One sink's offsets in Ebb and its writers, in a compacted Kafka topic that all sinks share. */
 record OffsetsTopic(SinkContext context) {
   static final TopicPartition PARTITION = new TopicPartition("ebb-sink-offsets", 0);
 
   private static final Logger LOG = LoggerFactory.getLogger(OffsetsTopic.class);
   private static final String START_HEADER = "start";
+  private static final String WRITER_PREFIX = "writer/";
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(20);
   private static final Duration READ_TIMEOUT = Duration.ofMinutes(2);
 
@@ -61,6 +65,18 @@ record OffsetsTopic(SinkContext context) {
       record.headers().add(START_HEADER, null);
     }
     return record;
+  }
+
+  /**
+   * Returns the record that lists a writer's transactional id, or that removes it once it is
+   * fenced.
+   */
+  ProducerRecord<byte[], byte[]> createWriterRecord(String transactionalId, boolean isFenced) {
+    return new ProducerRecord<>(
+        PARTITION.topic(),
+        PARTITION.partition(),
+        (WRITER_PREFIX + transactionalId).getBytes(StandardCharsets.UTF_8),
+        isFenced ? null : new byte[0]);
   }
 
   /** Gives the topic at least as many replicas as {@code target} has. */
@@ -125,7 +141,35 @@ record OffsetsTopic(SinkContext context) {
   SequencedMap<String, Position> readPositions(Admin admin)
       throws IOException, InterruptedException {
     var positions = new LinkedHashMap<String, Position>();
+    readRecords(admin, IsolationLevel.READ_COMMITTED, record -> applyRecord(record, positions));
+    return positions;
+  }
+
+  /** Returns the transactional ids of the unfenced writers, without waiting for their commits. */
+  Set<String> readWriters(Admin admin) throws IOException, InterruptedException {
+    var transactionalIds = new HashSet<String>();
+    readRecords(
+        admin,
+        IsolationLevel.READ_UNCOMMITTED,
+        record -> {
+          String key = new String(record.key(), StandardCharsets.UTF_8);
+          if (key.startsWith(WRITER_PREFIX + getSinkId() + ":")) {
+            String transactionalId = key.substring(WRITER_PREFIX.length());
+            if (record.value() == null) {
+              transactionalIds.remove(transactionalId);
+            } else {
+              transactionalIds.add(transactionalId);
+            }
+          }
+        });
+    return transactionalIds;
+  }
+
+  private void readRecords(
+      Admin admin, IsolationLevel isolation, Consumer<ConsumerRecord<byte[], byte[]>> action)
+      throws IOException, InterruptedException {
     Map<String, Object> config = KafkaClients.createConsumerConfig(context.properties());
+    config.put("isolation.level", isolation.toString());
     config.put("fetch.max.wait.ms", (int) POLL_TIMEOUT.toMillis());
     try (var consumer = new KafkaConsumer<byte[], byte[]>(config)) {
       consumer.assign(List.of(PARTITION));
@@ -141,7 +185,7 @@ record OffsetsTopic(SinkContext context) {
               .offset();
       long deadlineNanos = System.nanoTime() + READ_TIMEOUT.toNanos();
       while (consumer.position(PARTITION) < endOffset) {
-        consumer.poll(POLL_TIMEOUT).forEach(record -> applyRecord(record, positions));
+        consumer.poll(POLL_TIMEOUT).forEach(action);
         if (System.nanoTime() - deadlineNanos > 0) {
           throw new IOException(
               "cannot read %s to its end; it may have an open transaction"
@@ -149,7 +193,6 @@ record OffsetsTopic(SinkContext context) {
         }
       }
     }
-    return positions;
   }
 
   private void applyRecord(

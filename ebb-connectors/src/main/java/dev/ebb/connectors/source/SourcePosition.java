@@ -18,7 +18,7 @@ record SourcePosition(
   static final SourcePosition NONE = new SourcePosition(SourceWriter.NO_OFFSET, 0, null, false);
   static final int NO_LEADER_EPOCH = -1;
 
-  private static final long OFFSET_RANGE = 1L << 52;
+  static final long OFFSET_RANGE = 1L << 52;
 
   /** No record has this tag, since a record's distance from {@code offset} is positive. */
   private static final SourceWriter.RecordTag AWAITING_START_TAG = new SourceWriter.RecordTag(0, 0);

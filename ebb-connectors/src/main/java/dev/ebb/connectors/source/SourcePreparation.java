@@ -86,12 +86,25 @@ final class SourcePreparation {
     SourceAssignment resumed =
         previous != null && previous.topicId().equals(topicId) ? previous : null;
     if (rewindTimeMs != null) {
-      return planner.createRewind(
-          rewindTimeMs, positions, resumed == null ? List.of() : resumed.startPositions());
+      return prepareRewind(
+          rewindTimeMs,
+          StartPlanner.applyStarts(
+              positions, resumed == null ? List.of() : resumed.startPositions()));
     }
     return resumed != null && startTimeMs == storedMs
         ? planner.extendAssignment(resumed, positions)
         : planner.createAssignment(Math.max(0, startTimeMs), positions);
+  }
+
+  private SourceAssignment prepareRewind(long timeMs, List<SourcePosition> positions)
+      throws IOException, InterruptedException {
+    var writer = new SourceWriter(client, inputTopic, topicId + ":rewind", 0);
+    SourcePosition storedMark = SourcePosition.decode(writer.readStoredPosition());
+    SourcePosition mark = StartPlanner.markRewind(connector.rewindId(), storedMark, positions);
+    if (!mark.equals(storedMark)) {
+      writer.storeOffset(mark.encodeOffset());
+    }
+    return planStart().createRewind(timeMs, mark.truncationCount(), positions);
   }
 
   private StartPlanner planStart() {

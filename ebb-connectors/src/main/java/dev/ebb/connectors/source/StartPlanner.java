@@ -100,34 +100,51 @@ record StartPlanner(String topicId, boolean allowsLoss, long nowMs, OffsetLister
     return new SourceAssignment(topicId, startTimeMs, startPositions);
   }
 
+  /** Returns how far each partition is, with the start positions that no task has stored yet. */
+  static List<SourcePosition> applyStarts(List<SourcePosition> positions, List<Long> starts) {
+    return IntStream.range(0, positions.size())
+        .mapToObj(
+            index ->
+                SourcePosition.decodeStart(
+                    Math.max(
+                        positions.get(index).encodeOffset(),
+                        index < starts.size() ? starts.get(index) : 0),
+                    false))
+        .toList();
+  }
+
   /**
-   * The positions count as truncated, which orders them after the stored ones. A partition that has
-   * not reached {@code timeMs} stays, unless loss is allowed.
-   *
-   * @param previousStarts the start positions so far, which a task may not have stored yet
+   * Returns what the input topic must store for a rewind: its id as the offset, and a truncation
+   * count that orders it after {@code positions}. Recovered metadata can have a rewind that has
+   * begun, which then keeps its count.
    */
-  SourceAssignment createRewind(
-      long timeMs, List<SourcePosition> positions, List<Long> previousStarts)
+  static SourcePosition markRewind(
+      long rewindId, SourcePosition storedMark, List<SourcePosition> positions) {
+    long id = Math.floorMod(rewindId, SourcePosition.OFFSET_RANGE);
+    if (rewindId != 0 && storedMark.offset() == id) {
+      return storedMark;
+    }
+    int count = positions.stream().mapToInt(SourcePosition::truncationCount).max().orElse(0);
+    return new SourcePosition(id, count + 1, null, false);
+  }
+
+  /**
+   * Moves the partitions that lack {@code truncationCount}. One that has not reached {@code timeMs}
+   * stays, unless loss is allowed.
+   */
+  SourceAssignment createRewind(long timeMs, int truncationCount, List<SourcePosition> positions)
       throws IOException, InterruptedException {
     List<Long> oldestOffsets = findOffsets(0, _ -> true);
     List<Long> offsets = findOffsets(timeMs, _ -> true);
     var startPositions = new ArrayList<Long>();
     for (int index = 0; index < positions.size(); index++) {
-      SourcePosition current =
-          SourcePosition.decodeStart(
-              Math.max(
-                  positions.get(index).encodeOffset(),
-                  index < previousStarts.size() ? previousStarts.get(index) : 0),
-              false);
+      SourcePosition current = positions.get(index);
       long maxOffset =
           allowsLoss ? Long.MAX_VALUE : Math.max(current.offset(), oldestOffsets.get(index));
+      var rewound =
+          new SourcePosition(Math.min(offsets.get(index), maxOffset), truncationCount, null, false);
       startPositions.add(
-          new SourcePosition(
-                  Math.min(offsets.get(index), maxOffset),
-                  current.truncationCount() + 1,
-                  null,
-                  false)
-              .encodeOffset());
+          (current.truncationCount() < truncationCount ? rewound : current).encodeOffset());
     }
     return new SourceAssignment(topicId, 0, startPositions);
   }

@@ -378,7 +378,7 @@ class KafkaSourceTest {
             null,
             new ConnectorDefinition.Options(allowsLoss, false, null, List.of()),
             ConnectorDefinition.Settings.NONE);
-    return new Connector(definition, 1, Connector.State.PREPARED, null, assignment);
+    return new Connector(definition, 1, Connector.State.PREPARED, null, assignment, 0);
   }
 
   private static SourceAssignment createAssignment(long startTimeMs, Long... startPositions) {

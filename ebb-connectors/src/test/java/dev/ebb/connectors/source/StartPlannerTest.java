@@ -56,17 +56,32 @@ class StartPlannerTest {
 
   @Test
   void ordersARewindAfterTheStoredPositions() throws Exception {
-    SourceAssignment assignment =
-        createPlanner(false)
-            .createRewind(
-                11_000, List.of(COPIED, COPIED.truncateTo(12), NONE), List.of(0L, 0L, 12L));
+    List<SourcePosition> positions =
+        StartPlanner.applyStarts(
+            List.of(COPIED, COPIED.truncateTo(12), NONE), List.of(0L, 0L, 12L));
+    int truncationCount = StartPlanner.markRewind(7, NONE, positions).truncationCount();
 
-    assertThat(assignment.startPositions())
+    assertThat(
+            createPlanner(false).createRewind(11_000, truncationCount, positions).startPositions())
+        .map(encoded -> SourcePosition.decodeStart(encoded, false))
+        .containsOnly(new SourcePosition(11, 2, null, false));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"-7, 1, 18", "8, 2, 10"})
+  void repeatsARewindOnlyWhereItHasNotBegun(long rewindId, int expectedCount, long expectedOffset)
+      throws Exception {
+    SourcePosition mark = StartPlanner.markRewind(-7, NONE, List.of(COPIED, COPIED));
+    SourcePosition storedMark = SourcePosition.decode(mark.encode());
+    List<SourcePosition> positions = List.of(new SourcePosition(18, 1, null, false), COPIED);
+    int truncationCount =
+        StartPlanner.markRewind(rewindId, storedMark, positions).truncationCount();
+
+    assertThat(createPlanner(false).createRewind(0, truncationCount, positions).startPositions())
         .map(encoded -> SourcePosition.decodeStart(encoded, false))
         .containsExactly(
-            new SourcePosition(11, 1, null, false),
-            new SourcePosition(11, 2, null, false),
-            new SourcePosition(11, 1, null, false));
+            new SourcePosition(expectedOffset, expectedCount, null, false),
+            new SourcePosition(10, expectedCount, null, false));
   }
 
   @ParameterizedTest
@@ -75,8 +90,7 @@ class StartPlannerTest {
       throws Exception {
     List<SourcePosition> positions = List.of(COPIED, new SourcePosition(5, 0, null, false), NONE);
 
-    assertThat(
-            createPlanner(allowsLoss).createRewind(15_000, positions, List.of()).startPositions())
+    assertThat(createPlanner(allowsLoss).createRewind(15_000, 1, positions).startPositions())
         .map(encoded -> Long.toString(SourcePosition.decodeStart(encoded, false).offset()))
         .containsExactly(expectedOffsets.split(" "));
   }
@@ -84,7 +98,7 @@ class StartPlannerTest {
   @Test
   void copiesAPartitionThatIsAddedAfterARewindFromItsStart() throws Exception {
     StartPlanner planner = createPlanner(true);
-    SourceAssignment rewound = planner.createRewind(15_000, List.of(COPIED, COPIED), List.of());
+    SourceAssignment rewound = planner.createRewind(15_000, 1, List.of(COPIED, COPIED));
     var storedByEarlierRelease = new SourceAssignment("id", 15_000, rewound.startPositions());
 
     for (SourceAssignment previous : List.of(rewound, storedByEarlierRelease)) {
