@@ -15,14 +15,9 @@ public interface Parameters {
   default int getInt(String name, int defaultValue) {
     try {
       return getString(name).map(Integer::parseInt).orElse(defaultValue);
-    } catch (NumberFormatException e) {
-      throw new IllegalArgumentException(
-          "parameter '"
-              + name
-              + "' must be an integer, but is '"
-              + getString(name).orElse("")
-              + "'",
-          e);
+    } catch (NumberFormatException _) {
+      // The cause would quote the value, which may be a secret.
+      throw new IllegalArgumentException("parameter '" + name + "' must be an integer");
     }
   }
 }

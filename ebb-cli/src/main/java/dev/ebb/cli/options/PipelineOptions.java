@@ -11,7 +11,10 @@ import dev.ebb.cluster.system.ConfigurationException;
 import dev.ebb.coordinator.history.MetadataStore;
 import dev.ebb.deploy.PipelineSource;
 import java.io.IOException;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeSet;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -87,8 +90,8 @@ public final class PipelineOptions {
   static void checkResumable(Deployment stored, Deployment given) {
     checkEqual("--pipeline", stored.pipelineName(), given.pipelineName());
     checkEqual("the jar's hash", stored.jarHash(), given.jarHash());
-    checkEqual("--param", stored.parameters(), given.parameters());
-    checkEqual("the hashes of the parameter files", stored.fileHashes(), given.fileHashes());
+    checkParameters("values of --param", stored.parameters(), given.parameters());
+    checkParameters("files of --param", stored.fileHashes(), given.fileHashes());
     checkEqual("--no-chaining", !stored.isChainingEnabled(), !given.isChainingEnabled());
   }
 
@@ -114,10 +117,26 @@ public final class PipelineOptions {
 
   private static void checkEqual(String subject, Object stored, Object given) {
     if (!stored.equals(given)) {
-      throw new ConfigurationException(
-          ("the cluster was created with %s = %s, not %s. Start it without --pipeline, --jar"
-                  + " and --param, and then change them with 'ebb deploy'")
-              .formatted(subject, stored, given));
+      throw createMismatch("%s = %s, not %s".formatted(subject, stored, given));
     }
+  }
+
+  /** Omits the values, which may be secrets. */
+  private static void checkParameters(
+      String subject, Map<String, String> stored, Map<String, String> given) {
+    var names = new TreeSet<>(stored.keySet());
+    names.addAll(given.keySet());
+    names.removeIf(name -> Objects.equals(stored.get(name), given.get(name)));
+    if (!names.isEmpty()) {
+      throw createMismatch("other " + subject + " " + names);
+    }
+  }
+
+  private static ConfigurationException createMismatch(String difference) {
+    return new ConfigurationException(
+        "the cluster was created with "
+            + difference
+            + ". Start it without --pipeline, --jar and --param, and then change them with 'ebb"
+            + " deploy'");
   }
 }

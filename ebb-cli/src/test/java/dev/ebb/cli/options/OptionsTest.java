@@ -34,7 +34,8 @@ class OptionsTest {
         .hasMessageContaining("the jar's hash");
     assertThatThrownBy(
             () -> PipelineOptions.checkResumable(stored, createDeployment("jar", "2", 8)))
-        .hasMessageContaining("--param = {limit=1}, not {limit=2}");
+        .hasMessageContaining("other values of --param [limit].")
+        .hasMessageNotContaining("limit=");
   }
 
   @Test

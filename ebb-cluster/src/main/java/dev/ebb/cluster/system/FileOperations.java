@@ -16,6 +16,9 @@ public final class FileOperations {
   public static final FileAttribute<?> PRIVATE_DIRECTORY =
       PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------"));
 
+  public static final FileAttribute<?> PRIVATE_FILE =
+      PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
+
   private FileOperations() {}
 
   public static void writeAtomically(Path file, String content) throws IOException {

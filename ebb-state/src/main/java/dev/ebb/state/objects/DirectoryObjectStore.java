@@ -19,6 +19,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -230,7 +231,10 @@ public final class DirectoryObjectStore implements ObjectStore {
     staging.runUpload(
         staged -> {
           try (var channel =
-              FileChannel.open(staged, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
+              FileChannel.open(
+                  staged,
+                  Set.of(StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE),
+                  FileOperations.PRIVATE_FILE)) {
             writer.write(channel);
             channel.force(true);
           }

@@ -114,6 +114,21 @@ final class DirectoryObjectStoreTest implements ConditionalWriteContract {
   }
 
   @Test
+  void createsFilesForTheOwnerAloneInAnExistingDirectory(@TempDir Path mountPoint)
+      throws IOException {
+    var mounted = new DirectoryObjectStore(mountPoint);
+    mounted.initialize();
+    mounted.put("plain", new byte[1]);
+    mounted.putIfMatch("conditional", new byte[1], null);
+
+    for (String name : mounted.listObjects("")) {
+      assertThat(Files.getPosixFilePermissions(mountPoint.resolve(name)))
+          .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+    }
+    assertThat(mounted.listObjects("")).hasSize(2);
+  }
+
+  @Test
   void createsItsDirectoryForTheOwnerAlone(@TempDir Path parent) throws IOException {
     new DirectoryObjectStore(parent.resolve("backup")).initialize();
     assertThat(Files.getPosixFilePermissions(parent.resolve("backup")))
