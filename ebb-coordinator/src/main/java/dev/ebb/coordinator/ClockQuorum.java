@@ -3,10 +3,12 @@ package dev.ebb.coordinator;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.control.ControlMessage;
 import dev.ebb.cluster.io.ClusterClock;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,14 +26,35 @@ final class ClockQuorum {
   private static final long UPDATE_INTERVAL_MS = 100;
 
   private static final long MIN_LOGGED_SKEW_MS = 60_000;
+  private static final int MIN_SAMPLE_COUNT = 2;
+
+  /** Every running node has reached a new leader by then. */
+  private static final long MAJORITY_TIMEOUT_MS = 3000;
+
+  /** Leaves room for the tolerance that a node adds. */
+  private static final long UNBOUNDED_MS = Long.MAX_VALUE / 2;
 
   /** A system clock was {@code offsetMs} ahead of this monotonic clock at {@code monotonicMs}. */
   private record Sample(long monotonicMs, long offsetMs) {}
 
+  private final ClusterClock ownClock;
+  private final Supplier<Collection<NodeId>> expectedNodes;
+  private final long startMs;
   private final Map<NodeId, Sample> samples = new HashMap<>();
   private final Set<NodeId> skewedNodes = new HashSet<>();
+  private long[] sortedOffsetsMs = {};
+
+  /** Those of the latest majority. */
   private ClusterClock.@Nullable Bounds offsetBounds;
+
   private long nextUpdateMs = Long.MIN_VALUE;
+
+  /** {@code expectedNodes} count also while they are absent, as do all nodes with a sample. */
+  ClockQuorum(ClusterClock ownClock, Supplier<Collection<NodeId>> expectedNodes, long monotonicMs) {
+    this.ownClock = ownClock;
+    this.expectedNodes = expectedNodes;
+    startMs = monotonicMs;
+  }
 
   void addSample(NodeId node, long systemTimeMs, long monotonicMs) {
     if (samples.put(node, new Sample(monotonicMs, systemTimeMs - monotonicMs)) == null) {
@@ -39,25 +62,54 @@ final class ClockQuorum {
     }
   }
 
-  /** Returns null until two nodes have reported their clocks. */
-  ClusterClock.@Nullable Bounds findBounds(long monotonicMs) {
+  /**
+   * Returns the bounds for {@code recipient}, which is null if it is no node, or null if there are
+   * none yet.
+   */
+  ClusterClock.@Nullable Bounds findBounds(@Nullable NodeId recipient, long monotonicMs) {
     if (monotonicMs >= nextUpdateMs) {
       nextUpdateMs = monotonicMs + UPDATE_INTERVAL_MS;
       samples.values().removeIf(sample -> monotonicMs - sample.monotonicMs > SAMPLE_TIMEOUT_MS);
       updateBounds();
     }
-    return offsetBounds == null
+    if (offsetBounds != null) {
+      return new ClusterClock.Bounds(
+          monotonicMs + offsetBounds.earliestMs(), monotonicMs + offsetBounds.latestMs());
+    }
+    return monotonicMs - startMs < MAJORITY_TIMEOUT_MS
         ? null
-        : new ClusterClock.Bounds(
-            monotonicMs + offsetBounds.earliestMs(), monotonicMs + offsetBounds.latestMs());
+        : findInitialTime(recipient, monotonicMs);
   }
 
+  /**
+   * Lets new processes run tasks while most nodes are absent. They get the time that this process
+   * has from an earlier majority, or else one that all present clocks have reached, the recipient's
+   * included.
+   */
+  private ClusterClock.@Nullable Bounds findInitialTime(
+      @Nullable NodeId recipient, long monotonicMs) {
+    if (ownClock.isSynchronized()) {
+      return new ClusterClock.Bounds(ownClock.getTimeMs(), UNBOUNDED_MS);
+    }
+    return sortedOffsetsMs.length >= MIN_SAMPLE_COUNT && samples.containsKey(recipient)
+        ? new ClusterClock.Bounds(monotonicMs + sortedOffsetsMs[0], UNBOUNDED_MS)
+        : null;
+  }
+
+  /** An absent node may have any time, so it counts neither for a step forward nor for one back. */
   private void updateBounds() {
-    long[] offsetsMs = samples.values().stream().mapToLong(Sample::offsetMs).sorted().toArray();
-    if (offsetsMs.length >= 2) {
-      long earliestMs = offsetsMs[(offsetsMs.length - 1) / 2];
-      offsetBounds = new ClusterClock.Bounds(earliestMs, offsetsMs[offsetsMs.length / 2]);
-      samples.forEach((node, sample) -> logSkew(node, sample.offsetMs - earliestMs));
+    sortedOffsetsMs = samples.values().stream().mapToLong(Sample::offsetMs).sorted().toArray();
+    var nodes = new HashSet<>(expectedNodes.get());
+    nodes.addAll(samples.keySet());
+    int majority = Math.max(MIN_SAMPLE_COUNT, nodes.size() / 2 + 1);
+    if (sortedOffsetsMs.length >= majority) {
+      offsetBounds =
+          new ClusterClock.Bounds(
+              sortedOffsetsMs[sortedOffsetsMs.length - majority], sortedOffsetsMs[majority - 1]);
+      if (sortedOffsetsMs.length == nodes.size()) {
+        long medianMs = offsetBounds.earliestMs();
+        samples.forEach((node, sample) -> logSkew(node, sample.offsetMs - medianMs));
+      }
     }
   }
 

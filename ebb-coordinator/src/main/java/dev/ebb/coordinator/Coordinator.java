@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -105,7 +106,7 @@ public final class Coordinator implements AutoCloseable {
         () -> Optional.ofNullable(leader == null ? null : state.getDeployment()), loop);
   }
 
-  /** Returns the status without the text of hot keys. */
+  /** Returns the status without the text of keys. */
   public CompletableFuture<ClusterStatus> getStatus() {
     return getStatus(/* includesKeys= */ false);
   }
@@ -116,6 +117,7 @@ public final class Coordinator implements AutoCloseable {
             StatusBuilder.buildStatus(
                 state,
                 usage.getTotals(),
+                getCoordinatorIds(),
                 leadership.leader(),
                 listWaits(),
                 leader == null ? null : leader.createView(includesKeys)),
@@ -228,6 +230,10 @@ public final class Coordinator implements AutoCloseable {
     consensus.close();
   }
 
+  private Set<NodeId> getCoordinatorIds() {
+    return consensus.getMembers().keySet();
+  }
+
   private CoordinatorChanges createChanges() {
     requireLeader();
     return new CoordinatorChanges(
@@ -260,7 +266,7 @@ public final class Coordinator implements AutoCloseable {
             state,
             proposer,
             environment.objectStore(),
-            consensus.getMembers().keySet(),
+            getCoordinatorIds(),
             this::updateRole);
     server.listWaitingSubscriptions().forEach(verifier::verifySubscription);
   }
@@ -285,7 +291,15 @@ public final class Coordinator implements AutoCloseable {
     } else if (leader == null) {
       leader =
           new Leader(
-              environment, state, proposer, verifier, usage, config, handover, previousLeader);
+              environment,
+              state,
+              proposer,
+              verifier,
+              this::getCoordinatorIds,
+              usage,
+              config,
+              handover,
+              previousLeader);
       leader
           .getMonitor()
           .recordElection(

@@ -39,6 +39,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -85,6 +86,7 @@ final class Leader implements Sessions.WorkerListener, AutoCloseable {
       ClusterState state,
       Proposer proposer,
       HistoryVerifier verifier,
+      Supplier<Set<NodeId>> coordinators,
       UsageMeter usage,
       CoordinatorConfig config,
       LeadershipHandover handover,
@@ -110,6 +112,7 @@ final class Leader implements Sessions.WorkerListener, AutoCloseable {
             state,
             proposer,
             verifier::getUploadedVersion,
+            () -> membership.listExpectedNodes(coordinators.get()),
             detector,
             connectors,
             this,
@@ -137,9 +140,10 @@ final class Leader implements Sessions.WorkerListener, AutoCloseable {
     migrations = new MigrationScheduler(loop, state, reports, sessions::send);
     provisioning =
         new Provisioning(
-            loop, membership, proposer, environment.provisioner(), sessions::isConnected);
+            loop, state, verifier, proposer, environment.provisioner(), sessions::isConnected);
     scaler = new Scaler(loop, state, proposer, provisioning);
-    operatorService = new OperatorService(state, proposer, reports, logMaintenance, config);
+    operatorService =
+        new OperatorService(state, proposer, reports, logMaintenance, coordinators, config);
     monitor =
         new Monitor(
             environment,
@@ -226,6 +230,7 @@ final class Leader implements Sessions.WorkerListener, AutoCloseable {
         migrations.getMigrationCount(),
         route -> standbys.findReadyStandby(route) != null,
         waits,
+        includesKeys,
         monitor.listLateWindows(),
         connectors.listConnectors(includesKeys),
         monitor.createDiagnosis(includesKeys),

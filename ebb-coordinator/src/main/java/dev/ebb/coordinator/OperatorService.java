@@ -21,7 +21,9 @@ import dev.ebb.log.recovery.LogMaintenance;
 import java.util.ArrayDeque;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,6 +36,7 @@ final class OperatorService implements AutoCloseable {
   private final Proposer proposer;
   private final Reports reports;
   private final LogMaintenance logMaintenance;
+  private final Supplier<Set<NodeId>> coordinators;
   private final CoordinatorConfig config;
   private final Queue<CompletableFuture<Void>> uncommitted = new ArrayDeque<>();
 
@@ -42,11 +45,13 @@ final class OperatorService implements AutoCloseable {
       Proposer proposer,
       Reports reports,
       LogMaintenance logMaintenance,
+      Supplier<Set<NodeId>> coordinators,
       CoordinatorConfig config) {
     this.state = state;
     this.proposer = proposer;
     this.reports = reports;
     this.logMaintenance = logMaintenance;
+    this.coordinators = coordinators;
     this.config = config;
   }
 
@@ -101,11 +106,15 @@ final class OperatorService implements AutoCloseable {
   }
 
   /** The members' levels do not cover a leader that has not joined yet. */
-  private static Command createRaise(int level) {
+  private Command createRaise(int level) {
     int maxLevel = Revision.LATEST.getNumber();
     if (level > maxLevel) {
       throw new IllegalArgumentException(
           "the leader's release supports feature levels up to " + maxLevel + ", and not " + level);
+    }
+    Optional<String> refusal = state.getMembership().findLevelRefusal(level, coordinators.get());
+    if (level > state.getFeatureLevel() && refusal.isPresent()) {
+      throw new IllegalArgumentException(refusal.get());
     }
     return new Command.RaiseFeatureLevel(level);
   }

@@ -6,7 +6,9 @@ import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.metadata.Command;
 import dev.ebb.cluster.metadata.Member;
 import dev.ebb.cluster.metadata.Member.Status;
+import dev.ebb.coordinator.history.HistoryVerifier;
 import dev.ebb.coordinator.provision.Provisioner;
+import dev.ebb.coordinator.state.ClusterState;
 import dev.ebb.coordinator.state.Membership;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -36,7 +38,9 @@ final class Provisioning implements AutoCloseable {
   private static final Command NO_OPERATION = new Command.RecordUsage(0, 0);
 
   private final EventLoop loop;
+  private final ClusterState state;
   private final Membership membership;
+  private final HistoryVerifier verifier;
   private final Proposer proposer;
   private final Provisioner provisioner;
   private final Predicate<Incarnation> isConnected;
@@ -53,12 +57,15 @@ final class Provisioning implements AutoCloseable {
 
   Provisioning(
       EventLoop loop,
-      Membership membership,
+      ClusterState state,
+      HistoryVerifier verifier,
       Proposer proposer,
       Provisioner provisioner,
       Predicate<Incarnation> isConnected) {
     this.loop = loop;
-    this.membership = membership;
+    this.state = state;
+    membership = state.getMembership();
+    this.verifier = verifier;
     this.proposer = proposer;
     this.provisioner = provisioner;
     this.isConnected = isConnected;
@@ -109,6 +116,8 @@ final class Provisioning implements AutoCloseable {
       pendingStarts.keySet().remove(node);
       if (isReleasable(node)
           && !generation.equals(releasedGenerations.get(node))
+          // A recovered snapshot may name a release that the lost history has undone.
+          && state.findReleaseBlocker(node).isEmpty()
           && nodesBeingReleased.add(node)) {
         releaseWorker(node, generation);
       }
@@ -157,8 +166,10 @@ final class Provisioning implements AutoCloseable {
   }
 
   private void releaseWorker(NodeId node, int generation) {
+    // A stop may discard the node's segments, which the uploaded snapshot must not name any more.
     loop.whenComplete(
-        provisioner.releaseWorker(node, () -> proposer.submit(NO_OPERATION)),
+        provisioner.releaseWorker(
+            node, () -> verifier.awaitUpload().thenCompose(_ -> proposer.submit(NO_OPERATION))),
         _ -> {
           nodesBeingReleased.remove(node);
           releasedGenerations.put(node, generation);

@@ -27,6 +27,7 @@ import dev.ebb.cluster.metadata.Ownership;
 import dev.ebb.coordinator.state.ClusterState;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -64,7 +65,7 @@ final class Sessions implements Receiver<ControlMessage>, FailureDetector.Messen
   private final FailureDetector detector;
   private final ConnectorSupervisor connectors;
   private final ClockRecorder clockRecorder;
-  private final ClockQuorum clocks = new ClockQuorum();
+  private final ClockQuorum clocks;
   private final WorkerListener listener;
   private final Supplier<Duration> flushInterval;
   private final LongSupplier uploadedVersion;
@@ -110,6 +111,7 @@ final class Sessions implements Receiver<ControlMessage>, FailureDetector.Messen
       ClusterState state,
       Proposer proposer,
       LongSupplier uploadedVersion,
+      Supplier<Collection<NodeId>> expectedNodes,
       FailureDetector detector,
       ConnectorSupervisor connectors,
       WorkerListener listener,
@@ -124,6 +126,7 @@ final class Sessions implements Receiver<ControlMessage>, FailureDetector.Messen
     this.listener = listener;
     this.flushInterval = flushInterval;
     clockRecorder = new ClockRecorder(loop, state, proposer);
+    clocks = new ClockQuorum(loop.getClusterClock(), expectedNodes, getMonotonicMs());
     this.timer = loop.schedulePeriodically(IDLE_TIMEOUT, this::closeIdleSessions);
   }
 
@@ -419,7 +422,8 @@ final class Sessions implements Receiver<ControlMessage>, FailureDetector.Messen
         ownRecords,
         flushInterval.get().toNanos(),
         monotonicMs,
-        clocks.findBounds(monotonicMs),
+        clocks.findBounds(
+            session.incarnation == null ? null : session.incarnation.node(), monotonicMs),
         responses);
   }
 

@@ -2,6 +2,7 @@ package dev.ebb.coordinator;
 
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.NodeId;
+import dev.ebb.cluster.control.CallDescriptions;
 import dev.ebb.cluster.control.Route;
 import dev.ebb.cluster.control.TaskReport;
 import dev.ebb.cluster.control.TaskReport.Phase;
@@ -24,6 +25,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +52,7 @@ final class StatusBuilder {
       int migrationCount,
       Predicate<Route> hasStandby,
       List<String> waits,
+      boolean includesKeys,
       List<LateWindow> lateWindows,
       List<ConnectorStatus> connectors,
       Diagnosis diagnosis,
@@ -67,13 +70,15 @@ final class StatusBuilder {
   static ClusterStatus buildStatus(
       ClusterState state,
       RecordUsage usage,
+      Set<NodeId> coordinators,
       @Nullable NodeId leader,
       List<String> consensusWaits,
       @Nullable LeaderView view) {
-    return new StatusBuilder(state, leader, view).build(usage, consensusWaits);
+    return new StatusBuilder(state, leader, view).build(usage, coordinators, consensusWaits);
   }
 
-  private ClusterStatus build(RecordUsage usage, List<String> consensusWaits) {
+  private ClusterStatus build(
+      RecordUsage usage, Set<NodeId> coordinators, List<String> consensusWaits) {
     waits.addAll(consensusWaits);
     if (view != null) {
       waits.addAll(view.waits());
@@ -90,11 +95,8 @@ final class StatusBuilder {
         pipeline,
         new ClusterStatus.FeatureLevels(
             state.getFeatureLevel(),
-            state.getMembership().listExpectedMembers().stream()
-                .collect(
-                    Collectors.toMap(
-                        member -> member.getNodeId().value(),
-                        member -> member.descriptor().maxFeatureLevel()))),
+            state.getMembership().listMaxFeatureLevels(coordinators).entrySet().stream()
+                .collect(Collectors.toMap(entry -> entry.getKey().value(), Map.Entry::getValue))),
         state.getMembership().getAllocatedNodes().size(),
         usage.workerMillis() / 1e3,
         state.getFixedWorkerCount(),
@@ -121,8 +123,15 @@ final class StatusBuilder {
         reports.summarizeTraffic(),
         view == null ? Diagnosis.EMPTY : view.diagnosis(),
         // A follower's waits decide its readiness, so they must concern only itself.
-        view == null ? consensusWaits : waits.stream().limit(MAX_WAIT_COUNT).toList(),
+        view == null ? consensusWaits : listWaits(view.includesKeys()),
         view == null ? null : summarizePlan(view.plan(), view.diagnosis()));
+  }
+
+  private List<String> listWaits(boolean includesKeys) {
+    return waits.stream()
+        .limit(MAX_WAIT_COUNT)
+        .map(wait -> includesKeys ? wait : CallDescriptions.redactUserData(wait))
+        .toList();
   }
 
   private ClusterStatus.Pipeline summarizePipeline() {

@@ -2,11 +2,13 @@ package dev.ebb.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
 
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.control.CoordinatorClient;
 import dev.ebb.cluster.control.CoordinatorList;
 import dev.ebb.simulation.Machine;
+import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -46,6 +48,22 @@ class CoordinatorChangesTest {
         CoordinatorClient.fetchView(machine.getLoop(), machine.getNetwork(), coordinators));
 
     assertThat(coordinators.getAddresses()).isEqualTo(cluster.listAddresses());
+  }
+
+  @Test
+  void processThatFollowsTheLeaderGetsItsCoordinatorsAndTime() {
+    var coordinators = new CoordinatorList(cluster.listAddresses());
+    Machine machine = cluster.getMachine(10);
+    machine.shiftClock(Duration.ofHours(-2));
+    CoordinatorClient.followLeader(machine.getLoop(), machine.getNetwork(), coordinators);
+    cluster.runForMillis(1000);
+
+    changeCoordinator(2, true);
+    cluster.runForMillis(1000);
+
+    assertThat(coordinators.getAddresses()).containsOnlyKeys(new NodeId(0), new NodeId(1));
+    assertThat(machine.getLoop().getWallTimeMs())
+        .isCloseTo(cluster.getMachine(0).getLoop().getWallTimeMs(), within(100L));
   }
 
   private void changeCoordinator(int id, boolean isRemoved) {

@@ -8,6 +8,21 @@ class ProvisioningTest {
   private final TestCluster cluster = new TestCluster(1, 6, false);
 
   @Test
+  void stopsAWorkerOnlyOnceItsReleaseIsUploaded() {
+    cluster.waitForWorkers(6);
+    cluster.simulation.getObjectStore().setFailingConditionalWrites(true);
+    cluster.scale(5);
+    cluster.waitForWorkers(5);
+    cluster.runForMillis(3000);
+    assertThat(cluster.listRunningWorkers()).hasSize(6);
+
+    cluster.simulation.getObjectStore().setFailingConditionalWrites(false);
+    cluster.runForMillis(3000);
+
+    assertThat(cluster.listRunningWorkers()).hasSize(5);
+  }
+
+  @Test
   void startsAFailedWorkerAgainIfItsPodIsDeletedLater() {
     cluster.waitForWorkers(6);
     cluster.ignoredStartCount = 6;

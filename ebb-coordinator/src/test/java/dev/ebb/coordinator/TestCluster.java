@@ -191,8 +191,7 @@ final class TestCluster {
     @Override
     public CompletableFuture<Void> releaseWorker(
         NodeId node, Supplier<CompletableFuture<?>> leadershipCheck) {
-      stopNode(node.value());
-      return CompletableFuture.completedFuture(null);
+      return leadershipCheck.get().thenRun(() -> stopNode(node.value()));
     }
 
     @Override

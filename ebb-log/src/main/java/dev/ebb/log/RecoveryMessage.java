@@ -1,5 +1,7 @@
 package dev.ebb.log;
 
+import dev.ebb.api.compat.Revision;
+import dev.ebb.api.compat.Since;
 import dev.ebb.cluster.Address;
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.io.Protocol;
@@ -61,8 +63,14 @@ public sealed interface RecoveryMessage {
 
   record ListSegments() implements RecoveryMessage {}
 
-  /** All files of {@code replica}. */
-  record SegmentList(Incarnation replica, List<File> files) implements RecoveryMessage {
+  /**
+   * All files of {@code replica}.
+   *
+   * @param incarnationTokens those of the latest incarnations that have used its disk
+   */
+  record SegmentList(
+      Incarnation replica, List<File> files, @Since(Revision.V5) List<Long> incarnationTokens)
+      implements RecoveryMessage {
     /** {@code isCopy} if a {@link Copy} created it. */
     public record File(SegmentId segment, Segment.Extent extent, boolean isCopy) {}
   }

@@ -18,7 +18,9 @@ class RetentionTest {
       cluster.runForMs(1000);
       cluster.metadata.directory.truncate(writer.incarnation, writer.acknowledgedEndIndex);
     }
-    assertThat(cluster.getNode(1).getDisk().listFiles()).hasSizeLessThanOrEqualTo(5);
+    assertThat(cluster.getNode(1).getDisk().listFiles())
+        .filteredOn(name -> name.startsWith("segment-"))
+        .hasSizeBetween(1, 5);
 
     cluster.nodes.forEach(TestCluster.Node::crash);
     cluster.nodes.forEach(TestCluster.Node::start);

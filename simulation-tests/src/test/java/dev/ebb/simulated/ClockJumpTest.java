@@ -16,9 +16,11 @@ import dev.ebb.simulation.Machine;
 import dev.ebb.simulation.Simulation;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ClockJumpTest {
   private static final int KEY_COUNT = 20;
@@ -55,7 +57,7 @@ class ClockJumpTest {
     "3, -365, true"
   })
   void jumpOfAnyOneClockChangesNoOutput(int coordinatorCount, int dayCount, boolean restartsNode) {
-    SimulatedCluster cluster = startCluster(coordinatorCount);
+    SimulatedCluster cluster = startCluster(coordinatorCount, 3);
     var client = new NumberClient(cluster);
     simulation.runFor(Duration.ofSeconds(2));
 
@@ -76,9 +78,40 @@ class ClockJumpTest {
     assertThat(client.listReceived("firsts", 0)).hasSize(KEY_COUNT);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void minorityOfWrongClocksChangesNoOutputWhileOthersAreAbsent(boolean restartsLeader) {
+    SimulatedCluster cluster = startCluster(3, 5);
+    var client = new NumberClient(cluster);
+    simulation.runFor(Duration.ofSeconds(2));
+    cluster
+        .listNodes(node -> !node.isCoordinator())
+        .forEach(node -> node.getMachine().shiftClock(Duration.ofDays(365)));
+
+    for (int round = 0; round < 4; round++) {
+      SimulatedNode leader = cluster.getLeader();
+      if (restartsLeader) {
+        leader.stop(Machine::crash);
+        simulation.runFor(Duration.ofSeconds(5));
+        leader.start();
+      } else {
+        List<SimulatedNode> followers =
+            cluster.listNodes(node -> node.isCoordinator() && !node.equals(leader));
+        followers.forEach(node -> node.getMachine().pause());
+        simulation.runFor(Duration.ofMillis(1800));
+        followers.forEach(node -> node.getMachine().resume());
+      }
+      simulation.runFor(Duration.ofSeconds(10));
+    }
+
+    assertThat(client.listReceived("firsts", 0)).hasSize(KEY_COUNT);
+    assertThat(cluster.getLoop().getWallTimeMs() - Collections.max(client.listReceived("times", 0)))
+        .isBetween(0L, 1000L);
+  }
+
   @Test
   void timeFollowsAJumpOfAllClocks() {
-    SimulatedCluster cluster = startCluster(1);
+    SimulatedCluster cluster = startCluster(1, 3);
     var client = new NumberClient(cluster);
     simulation.runFor(Duration.ofSeconds(2));
     client.stopProducing();
@@ -90,7 +123,7 @@ class ClockJumpTest {
     assertThat(client.listReceived("firsts", 0)).hasSize(2 * KEY_COUNT);
   }
 
-  private SimulatedCluster startCluster(int coordinatorCount) {
+  private SimulatedCluster startCluster(int coordinatorCount, int workerCount) {
     var pipeline = new Pipeline();
     KeyedStream<Long, Long> numbers =
         pipeline
@@ -105,6 +138,8 @@ class ClockJumpTest {
         .<Long>flatMap("read-time", (_, context) -> context.emit(context.getTimeMs()), Codecs.LONG)
         .sinkTo("times", NumberClient::toMessage);
     return new SimulatedCluster(
-        simulation, new ClusterConfig(coordinatorCount, true, 3, 6, true, 1 << 20), pipeline);
+        simulation,
+        new ClusterConfig(coordinatorCount, true, workerCount, 6, true, 1 << 20),
+        pipeline);
   }
 }

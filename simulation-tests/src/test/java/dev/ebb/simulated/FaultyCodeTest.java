@@ -17,6 +17,7 @@ import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.metadata.Member;
 import dev.ebb.coordinator.ClusterStatus;
+import dev.ebb.coordinator.Coordinator;
 import dev.ebb.coordinator.OperatorRequest;
 import dev.ebb.simulated.cluster.ClusterConfig;
 import dev.ebb.simulated.cluster.SimulatedCluster;
@@ -171,6 +172,24 @@ class FaultyCodeTest {
     var tasks = cluster.findStatus().orElseThrow().tasks();
     assertThat(tasks.running()).isEqualTo(tasks.total());
     assertThat(exits).isEmpty();
+  }
+
+  @Test
+  void namesTheKeyOfAStoppedCallOnlyInAStatusThatIncludesKeys() {
+    startCluster(createPipeline((number, _) -> failIf(number == 150)));
+    client.retryUntilAcknowledged(150);
+    cluster.waitForStatus("a task stops", status -> status.tasks().stopped() > 0);
+    Coordinator leader = cluster.getLeader().getCoordinator();
+    long nowMs = cluster.getLoop().getWallTimeMs();
+
+    assertThat(simulation.await(leader.getStatus(/* includesKeys= */ true)).toString())
+        .contains("with key '");
+    assertThat(
+            List.of(
+                simulation.await(leader.getOverview(/* includesKeys= */ false)).toString(),
+                simulation.await(leader.readHistory(nowMs - 60_000, nowMs + 1000)).toString()))
+        .allSatisfy(
+            text -> assertThat(text).contains("stage 'forward'").doesNotContain("with key '"));
   }
 
   @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.ebb.api.Message;
 import dev.ebb.api.Stream;
 import dev.ebb.cluster.Incarnation;
+import dev.ebb.cluster.metadata.Segment;
 import dev.ebb.coordinator.ClusterStatus;
 import dev.ebb.coordinator.history.RecoveryReport;
 import dev.ebb.coordinator.state.RecoveryProgress;
@@ -23,6 +24,7 @@ import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** All coordinators lose all their disks, and with them their log replicas. */
 class MetadataRecoveryTest {
@@ -60,11 +62,7 @@ class MetadataRecoveryTest {
     RecoveryReport report = cluster.recoverMetadata(/* acceptsLoss= */ false);
 
     assertThat(report.losses()).isEmpty();
-    simulation.runFor(Duration.ofSeconds(15));
-    client.setActiveKeyCount(0);
-    cluster.waitUntil("all events are acknowledged", client::isFullyAcknowledged);
-    cluster.waitUntil("all outputs arrive", client::isComplete);
-    cluster.waitUntil("all outputs can be read again", client.startConsumers());
+    assertAllOutputsArrive();
   }
 
   @Test
@@ -127,7 +125,101 @@ class MetadataRecoveryTest {
         .doesNotContain(writer);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void reportsAPossibleLossIfALogHasMovedToTheLostDisksAfterTheSnapshot(boolean isWriterDiskLost) {
+    startCluster(/* areCoordinatorsWorkers= */ false, 4, /* minWorkerCount= */ 4);
+    waitUntilNoSegmentIsOnACoordinator();
+    List<SimulatedNode> workers = cluster.listNodes(SimulatedNode::isWorker);
+    simulation.getObjectStore().setFailingConditionalWrites(true);
+    for (SimulatedNode worker : workers) {
+      worker.stop(Machine::crash);
+      simulation.runFor(Duration.ofSeconds(5));
+    }
+    if (isWriterDiskLost) {
+      workers.getLast().getMachine().wipeDisks();
+    }
+    loseCoordinators();
+    workers.forEach(SimulatedNode::start);
+
+    RecoveryReport report = cluster.recoverMetadata(/* acceptsLoss= */ false);
+
+    if (isWriterDiskLost) {
+      assertThat(report.state()).isEqualTo(RecoveryReport.State.NEEDS_ACCEPTANCE);
+    } else {
+      assertThat(report.losses()).isEmpty();
+      assertAllOutputsArrive();
+    }
+  }
+
+  @Test
+  void reportsAPossibleLossIfALogHasBegunAfterTheSnapshot() {
+    startCluster(/* areCoordinatorsWorkers= */ false, 3);
+    SimulatedNode worker = cluster.listNodes(SimulatedNode::isWorker).getFirst();
+    worker.stop(Machine::crash);
+    cluster.waitUntil(
+        "its log is sealed",
+        () ->
+            cluster.readMetadata().listLogs().stream()
+                .noneMatch(log -> log.writer().node().equals(worker.getId()) && !log.isSealed()));
+    simulation.runFor(Duration.ofSeconds(2));
+    simulation.getObjectStore().setFailingConditionalWrites(true);
+    worker.getMachine().wipeDisks();
+    loseCoordinators();
+    worker.start();
+
+    assertThat(cluster.recoverMetadata(/* acceptsLoss= */ false).losses())
+        .singleElement()
+        .asString()
+        .contains(worker + " has begun after the snapshot");
+  }
+
+  @Test
+  void usesNoSegmentOnlyOnCoordinatorsThatTheSnapshotLacks() {
+    startCluster(/* areCoordinatorsWorkers= */ false, 4, /* minWorkerCount= */ 4);
+    waitUntilNoSegmentIsOnACoordinator();
+    List<SimulatedNode> workers = cluster.listNodes(SimulatedNode::isWorker);
+    simulation.getObjectStore().setFailingConditionalWrites(true);
+    for (SimulatedNode worker : workers.subList(1, workers.size())) {
+      worker.stop(Machine::crash);
+      simulation.runFor(Duration.ofSeconds(5));
+    }
+    workers.getFirst().getLogDisk().setFull(true);
+    simulation.runFor(Duration.ofSeconds(15));
+    workers.getFirst().stop(Machine::crash);
+    workers.getFirst().getLogDisk().setFull(false);
+    loseCoordinators();
+    workers.forEach(SimulatedNode::start);
+
+    assertThat(cluster.recoverMetadata(/* acceptsLoss= */ false).losses()).isEmpty();
+    assertAllOutputsArrive();
+  }
+
+  private void waitUntilNoSegmentIsOnACoordinator() {
+    cluster.waitUntil(
+        "no open segment is on a coordinator",
+        () ->
+            cluster.readMetadata().listLogs().stream()
+                .flatMap(log -> log.segments().stream())
+                .filter(Segment::isOpen)
+                .flatMap(segment -> segment.replicas().stream())
+                .noneMatch(replica -> cluster.getNode(replica.node()).isCoordinator()));
+    simulation.runFor(Duration.ofSeconds(2));
+  }
+
+  private void assertAllOutputsArrive() {
+    simulation.runFor(Duration.ofSeconds(15));
+    client.setActiveKeyCount(0);
+    cluster.waitUntil("all events are acknowledged", client::isFullyAcknowledged);
+    cluster.waitUntil("all outputs arrive", client::isComplete);
+    cluster.waitUntil("all outputs can be read again", client.startConsumers());
+  }
+
   private void startCluster(boolean areCoordinatorsWorkers, int workerCount) {
+    startCluster(areCoordinatorsWorkers, workerCount, 3);
+  }
+
+  private void startCluster(boolean areCoordinatorsWorkers, int workerCount, int minWorkerCount) {
     var hashChain = new HashChainWorkload();
     var workload =
         new Workload() {
@@ -150,7 +242,8 @@ class MetadataRecoveryTest {
           }
         };
     var config =
-        new ClusterConfig(3, areCoordinatorsWorkers, workerCount, 6, true, 1 << 20, 3, 1, 1);
+        new ClusterConfig(
+            3, areCoordinatorsWorkers, workerCount, 6, true, 1 << 20, minWorkerCount, 1, 1);
     cluster = new SimulatedCluster(simulation, config, workload.createPipeline());
     client = new SimulatedClient(cluster, workload);
     simulation.runFor(Duration.ofSeconds(9));

@@ -19,6 +19,7 @@ import dev.ebb.cli.options.StoreOptions;
 import dev.ebb.cli.options.TaskOptions;
 import dev.ebb.cluster.Address;
 import dev.ebb.cluster.NodeId;
+import dev.ebb.cluster.control.CoordinatorClient;
 import dev.ebb.cluster.control.CoordinatorList;
 import dev.ebb.cluster.io.ObjectStore;
 import dev.ebb.cluster.system.FileOperations;
@@ -142,6 +143,7 @@ public final class LocalCommand implements Callable<Integer> {
                 security.createAccessPolicy(HOST));
         var supervisor = new Supervisor(commands, network.getAddress(), cpuSet)) {
       ProvisioningServer.listen(loop, network, supervisor);
+      CoordinatorClient.followLeader(loop, network, coordinators);
       admin.addRoutes(UploadRoutes.createRoutes(openStore(commands.directory())));
       admin.addRoutes(MonitoringRoutes.createRoutes(new ClusterMonitor(loop, admin)));
       Runtime.getRuntime().addShutdownHook(new Thread(supervisor::close));

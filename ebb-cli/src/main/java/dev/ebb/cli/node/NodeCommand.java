@@ -116,6 +116,8 @@ public final class NodeCommand implements Callable<Integer> {
         new WorkerProcess(listWorkerArguments(new ParentProcess(self, adminUrl, workerPort)));
     worker.start();
     Coordinator coordinator = runStartStep(() -> startCoordinator(services));
+    CoordinatorClient.followLeader(
+        services.replicaLoop(), services.network(), options.getCoordinators());
     shutdown.install(
         () -> worker.drainWorker().thenCompose(_ -> coordinator.handOverLeadership()),
         options.drainTimeout,

@@ -197,7 +197,7 @@ final class NodeOptions {
     if (coordinatorList == null) {
       var configured = new TreeMap<NodeId, Address>();
       coordinators.forEach((peerId, address) -> configured.put(new NodeId(peerId), address));
-      // The file has one writer: the process that joins the cluster, and so learns of changes.
+      // The file has one writer: the process that joins the cluster.
       Executor writeExecutor =
           hasWorkerProcess()
               ? _ -> {}

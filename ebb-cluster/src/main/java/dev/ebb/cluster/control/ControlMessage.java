@@ -90,7 +90,7 @@ public sealed interface ControlMessage {
    * @param uploadedVersion the latest state that the object store is known to have
    * @param ownRecords those of the recipient's tasks that changed
    * @param sendTimeMs by the leader's monotonic clock
-   * @param timeBounds null until the leader has the clocks of two nodes
+   * @param timeBounds null while a new leader waits for the clocks of a majority
    */
   record Update(
       HistoryPosition position,

@@ -133,6 +133,14 @@ public final class CoordinatorClient implements ControlPlane, AutoCloseable {
     return firstView;
   }
 
+  /**
+   * Keeps the clock and {@code coordinators} current in a process that does not join, for as long
+   * as {@code loop} runs. Any thread may call it.
+   */
+  public static void followLeader(EventLoop loop, Network network, CoordinatorList coordinators) {
+    loop.execute(() -> new LeaderConnection(loop, network, coordinators, null, _ -> {}));
+  }
+
   @Override
   public Member getSelf() {
     return Objects.requireNonNull(self);
@@ -416,9 +424,7 @@ public final class CoordinatorClient implements ControlPlane, AutoCloseable {
 
   private void applyUpdate(Update update) {
     boolean wasFenced = isFenced();
-    if (update.timeBounds() != null) {
-      loop.getClusterClock().applyBounds(update.timeBounds());
-    }
+
     long updateTimeMs = loop.getNanoTime() / 1_000_000;
     long offsetMs = leaderClock.updateOffsetMs(update.sendTimeMs(), updateTimeMs);
     tickSchedule = new TickSchedule(update.flushIntervalNanos(), offsetMs * 1_000_000);

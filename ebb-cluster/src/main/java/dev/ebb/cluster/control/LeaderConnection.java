@@ -22,7 +22,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a session with the leading coordinator, and never delivers an older state than before.
+ * Keeps a session with the leading coordinator, and never delivers an older state than before. The
+ * session keeps this process's clock and its list of coordinators current.
  *
  * <p>While the leader is lost or silent, it subscribes at all coordinators and adopts the first
  * that answers. A silent session stays open meanwhile, since the leader takes a closed connection
@@ -105,6 +106,13 @@ final class LeaderConnection implements AutoCloseable {
             && offered.version() >= position.version());
   }
 
+  private void applyUpdate(Update update) {
+    position = update.position();
+    if (update.timeBounds() != null) {
+      loop.getClusterClock().applyBounds(update.timeBounds());
+    }
+  }
+
   private void searchLeader() {
     if (!isClosed && !isLeaderResponsive()) {
       coordinators
@@ -159,14 +167,14 @@ final class LeaderConnection implements AutoCloseable {
         closeLeader();
         leader = this;
         coordinators.applyAnnouncement(namedCoordinators);
-        position = view.content().position();
+        applyUpdate(view.content());
         sendHeartbeat(); // The answer to a join must have time bounds.
       }
       if (!equals(leader)) {
         return;
       }
       if (message instanceof Update update) {
-        position = update.position();
+        applyUpdate(update);
       }
       silentPeriods = 0;
       closeCandidates();

@@ -14,9 +14,12 @@ import dev.ebb.coordinator.state.ClusterState;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -55,6 +58,7 @@ public final class HistoryVerifier implements AutoCloseable {
   private final Cancellable timer;
   private final Set<NodeId> unrestartedCoordinators = new HashSet<>();
 
+  private final NavigableMap<Long, CompletableFuture<Void>> uploadsByVersion = new TreeMap<>();
   private MetadataStore.@Nullable Stored stored;
   private long storeChangeNanos;
   private long uploadedVersion;
@@ -147,6 +151,14 @@ public final class HistoryVerifier implements AutoCloseable {
   /** Returns the version up to which nodes may delete what the metadata no longer names. */
   public long getUploadedVersion() {
     return state.getRecovery().isPending() ? 0 : uploadedVersion;
+  }
+
+  /** Completes once the object store has the present state, unless the term ends before that. */
+  public CompletableFuture<Void> awaitUpload() {
+    long version = state.getPosition().version();
+    return version <= uploadedVersion
+        ? CompletableFuture.completedFuture(null)
+        : uploadsByVersion.computeIfAbsent(version, _ -> new CompletableFuture<>());
   }
 
   /**
@@ -267,6 +279,9 @@ public final class HistoryVerifier implements AutoCloseable {
     hasWitnessInStore = content.position().version() >= state.getRecovery().getFirstVersion();
     if (conflict == null && content.snapshot().length > 0) {
       uploadedVersion = content.position().version();
+      while (!uploadsByVersion.isEmpty() && uploadsByVersion.firstKey() <= uploadedVersion) {
+        uploadsByVersion.pollFirstEntry().getValue().complete(null);
+      }
     }
   }
 

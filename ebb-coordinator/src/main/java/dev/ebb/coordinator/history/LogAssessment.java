@@ -5,11 +5,11 @@ import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.metadata.LogMetadata;
 import dev.ebb.cluster.metadata.LogRange;
+import dev.ebb.cluster.metadata.Member;
 import dev.ebb.cluster.metadata.Ownership;
 import dev.ebb.cluster.metadata.RecoveryStep;
 import dev.ebb.coordinator.state.ClusterState;
 import dev.ebb.coordinator.state.RecoveryProgress;
-import dev.ebb.log.Placement;
 import dev.ebb.log.recovery.LogInventory;
 import dev.ebb.log.recovery.RebuiltLog;
 import java.util.ArrayList;
@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -30,9 +29,7 @@ final class LogAssessment {
   private final LogInventory inventory;
   private final Map<Incarnation, Long> reportedEnds = new LinkedHashMap<>();
   private final List<LogMetadata> logs = new ArrayList<>();
-
-  /** Those that do not respond, or whose disks are old or empty. */
-  private final Set<NodeId> lostNodes = new TreeSet<>();
+  private final LostDisks lostDisks;
 
   LogAssessment(ClusterState state, RecoveryProgress progress, LogInventory inventory) {
     this.state = state;
@@ -45,17 +42,47 @@ final class LogAssessment {
     Stream.concat(inventory.listWriters().stream(), reportedEnds.keySet().stream())
         .distinct()
         .filter(writer -> state.getLog(writer) == null && !deletedWriters.contains(writer))
-        .forEach(writer -> logs.add(new LogMetadata(writer, 0, 0, LogRange.OPEN, 0, List.of())));
-    progress.nodes().stream().filter(node -> !inventory.hasResponse(node)).forEach(lostNodes::add);
-    logs.forEach(log -> lostNodes.addAll(inventory.listLostReplicas(log)));
+        .forEach(writer -> logs.add(createEmptyLog(writer)));
+    lostDisks = new LostDisks(state.getMembership(), progress, inventory, logs);
   }
 
   List<NodeId> listSilentNodes() {
-    return lostNodes.stream().filter(node -> !inventory.hasResponse(node)).toList();
+    return lostDisks.listNodes().stream().filter(node -> !inventory.hasResponse(node)).toList();
   }
 
   List<RecoveryStep.AdoptLog> listAdoptions() {
-    return logs.stream().map(this::createAdoption).toList();
+    return Stream.concat(
+            logs.stream().map(this::createAdoption),
+            progress.nodes().stream().filter(this::mayHaveUnknownLog).map(this::adoptUnknownLog))
+        .toList();
+  }
+
+  private static LogMetadata createEmptyLog(Incarnation writer) {
+    return new LogMetadata(writer, 0, 0, LogRange.OPEN, 0, List.of());
+  }
+
+  /**
+   * A worker that was down at the snapshot may have returned. One that was running has an open log,
+   * which either has ended with the recovery, or counts as incomplete itself.
+   */
+  private boolean mayHaveUnknownLog(NodeId node) {
+    Member member = state.getMembership().getMember(node);
+    return lostDisks.mayHideUnknownSegment()
+        && member != null
+        && member.descriptor().isWorker()
+        && logs.stream()
+            .filter(log -> log.writer().node().equals(node) && !log.isSealed())
+            .map(LogMetadata::writer)
+            .noneMatch(
+                writer -> progress.writers().contains(writer) || !reportedEnds.containsKey(writer));
+  }
+
+  /** The token 0 stands for the unknown incarnations of {@code node}. */
+  private RecoveryStep.AdoptLog adoptUnknownLog(NodeId node) {
+    return new RecoveryStep.AdoptLog(
+        createEmptyLog(new Incarnation(node, 0)),
+        "a log that %s has begun after the snapshot may be missing, if only %s had it"
+            .formatted(node, lostDisks.listNodes()));
   }
 
   private RecoveryStep.AdoptLog createAdoption(LogMetadata outdated) {
@@ -74,8 +101,9 @@ final class LogAssessment {
                       ", ",
                       "lacks the acknowledged entries ",
                       isEndKnown ? "" : ", and maybe later ones"));
-    } else if (!isEndKnown && lostNodes.size() >= Placement.MIN_REPLICA_COUNT) {
-      loss = "may lack its last entries, if only " + lostNodes + " had them";
+    } else if (!isEndKnown
+        && (lostDisks.mayHideUnknownSegment() || lostDisks.hidesOpenSegment(outdated))) {
+      loss = "may lack its last entries, if only " + lostDisks.listNodes() + " had them";
     }
     return new RecoveryStep.AdoptLog(
         rebuilt.log(), loss == null ? null : describeLoss(writer, loss));

@@ -36,9 +36,9 @@ public interface Provisioner {
   /**
    * Gives up {@code node}, which holds nothing that the cluster needs.
    *
-   * @param leadershipCheck to be called on the leader's loop; its future completes only if no later
-   *     leader had been elected at that call, since such a leader may have started {@code node}
-   *     again
+   * @param leadershipCheck to be called on the leader's loop; its future completes once the release
+   *     is uploaded, and only if no later leader had been elected at that call, since such a leader
+   *     may have started {@code node} again
    */
   CompletableFuture<Void> releaseWorker(
       NodeId node, Supplier<CompletableFuture<?>> leadershipCheck);

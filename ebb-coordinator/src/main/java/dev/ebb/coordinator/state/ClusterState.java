@@ -33,6 +33,7 @@ import dev.ebb.planner.RateHistory;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The cluster's metadata. The same commands in the same order give the same state. */
@@ -359,10 +360,16 @@ public final class ClusterState {
         .map(log -> node + " has replicas of the log of " + log.writer());
   }
 
-  void beginRecovery(RecoveryStep.InstallSnapshot install) {
+  void beginRecovery(RecoveryStep.InstallSnapshot install, boolean hadOldRaftLog) {
     // The gap belongs to a new term, so that this history contains no lost position.
     terms.beginTerm(install.termId(), version + 1);
-    recovery.beginRecovery(version, install.timeMs());
+    recovery.beginRecovery(
+        version,
+        install.timeMs(),
+        featureLevel < Revision.V5.getNumber()
+            ? null
+            : new RecoveryProgress.Origin(
+                membership.getMembers().stream().map(Member::descriptor).toList(), hadOldRaftLog));
     version = recovery.getFirstVersion();
   }
 
@@ -478,14 +485,10 @@ public final class ClusterState {
       featureLevel = level;
       return ACCEPTED;
     }
-    List<NodeId> outdatedNodes =
-        membership.listExpectedMembers().stream()
-            .filter(member -> member.descriptor().maxFeatureLevel() < level)
-            .map(Member::getNodeId)
-            .toList();
-    if (!outdatedNodes.isEmpty()) {
-      return reject(
-          "the releases of %s do not support feature level %d".formatted(outdatedNodes, level));
+    // The Raft configuration is no part of this state, so the leader checks absent coordinators.
+    Optional<String> refusal = membership.findLevelRefusal(level, Set.of());
+    if (refusal.isPresent()) {
+      return reject(refusal.get());
     }
     FeatureLevel.adopt(level);
     featureLevel = level;

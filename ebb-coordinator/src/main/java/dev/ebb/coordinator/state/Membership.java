@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The latest incarnation of every node, and which nodes are allocated as workers. */
@@ -98,16 +99,39 @@ public final class Membership {
 
   /** Returns the nodes that run or are expected to restart, and so may get tasks and segments. */
   public List<NodeId> listExpectedNodes() {
-    return listExpectedMembers().stream().map(Member::getNodeId).toList();
-  }
-
-  /** Returns the members of {@link #listExpectedNodes}. */
-  public List<Member> listExpectedMembers() {
     return members.values().stream()
         .filter(
             member ->
                 member.status() != Status.FENCED || allocatedNodes.contains(member.getNodeId()))
+        .map(Member::getNodeId)
         .toList();
+  }
+
+  /** Adds {@code coordinators}, which are expected to restart although they are not allocated. */
+  public Set<NodeId> listExpectedNodes(Set<NodeId> coordinators) {
+    var nodes = new TreeSet<>(coordinators);
+    nodes.addAll(listExpectedNodes());
+    return nodes;
+  }
+
+  /** Returns the highest feature level of each expected node that has ever joined. */
+  public SortedMap<NodeId, Integer> listMaxFeatureLevels(Set<NodeId> coordinators) {
+    var levels = new TreeMap<NodeId, Integer>();
+    listExpectedNodes(coordinators).stream()
+        .flatMap(node -> Stream.ofNullable(members.get(node)))
+        .forEach(member -> levels.put(member.getNodeId(), member.descriptor().maxFeatureLevel()));
+    return levels;
+  }
+
+  /** Returns why {@code level} would exclude an expected node, or nothing if it would not. */
+  public Optional<String> findLevelRefusal(int level, Set<NodeId> coordinators) {
+    SortedMap<NodeId, Integer> outdated = listMaxFeatureLevels(coordinators);
+    outdated.values().removeIf(maxLevel -> maxLevel >= level);
+    return outdated.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            "the releases of %s do not support feature level %d"
+                .formatted(outdated.keySet(), level));
   }
 
   /** Returns the nodes that were released and not allocated again. */

@@ -1,10 +1,14 @@
 package dev.ebb.coordinator.state;
 
+import dev.ebb.api.compat.Revision;
+import dev.ebb.api.compat.Since;
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.NodeId;
+import dev.ebb.cluster.metadata.NodeDescriptor;
 import dev.ebb.cluster.metadata.RecoveryStep;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The state of the latest {@code ebb recover}.
@@ -13,6 +17,7 @@ import java.util.stream.Stream;
  * @param firstVersion that at which the recovered history starts, above all lost ones
  * @param nodes those that may have log segments
  * @param writers those whose logs date from before the recovery
+ * @param origin null below feature level 5
  */
 public record RecoveryProgress(
     Stage stage,
@@ -22,7 +27,8 @@ public record RecoveryProgress(
     List<NodeId> nodes,
     List<Incarnation> writers,
     List<RecoveryStep.RecordLogEnd> logEnds,
-    List<Loss> losses) {
+    List<Loss> losses,
+    @Since(Revision.V5) @Nullable Origin origin) {
 
   /** Until the last stage, no task is assigned and nothing is deleted. */
   public enum Stage {
@@ -30,6 +36,14 @@ public record RecoveryProgress(
     READING_LOGS,
     FINISHED
   }
+
+  /**
+   * What decides whether the nodes' disks are current.
+   *
+   * @param members those of the snapshot
+   * @param hadOldRaftLog whether the coordinators had returned with old disks, and not empty ones
+   */
+  public record Origin(List<NodeDescriptor> members, boolean hadOldRaftLog) {}
 
   /** What the operator has accepted to lose of one log. */
   public record Loss(Incarnation writer, String description) {}
@@ -40,7 +54,15 @@ public record RecoveryProgress(
 
   RecoveryProgress withStage(Stage next) {
     return new RecoveryProgress(
-        next, snapshotVersion, firstVersion, snapshotTimeMs, nodes, writers, logEnds, losses);
+        next,
+        snapshotVersion,
+        firstVersion,
+        snapshotTimeMs,
+        nodes,
+        writers,
+        logEnds,
+        losses,
+        origin);
   }
 
   RecoveryProgress addWriter(Incarnation writer) {
@@ -52,7 +74,8 @@ public record RecoveryProgress(
         nodes,
         addElement(writers, writer),
         logEnds,
-        losses);
+        losses,
+        origin);
   }
 
   RecoveryProgress addLogEnd(RecoveryStep.RecordLogEnd end) {
@@ -64,7 +87,8 @@ public record RecoveryProgress(
         nodes,
         writers,
         addElement(logEnds, end),
-        losses);
+        losses,
+        origin);
   }
 
   RecoveryProgress addLoss(Incarnation writer, String description) {
@@ -76,7 +100,8 @@ public record RecoveryProgress(
         nodes,
         writers,
         logEnds,
-        addElement(losses, new Loss(writer, description)));
+        addElement(losses, new Loss(writer, description)),
+        origin);
   }
 
   private static <T> List<T> addElement(List<T> elements, T added) {

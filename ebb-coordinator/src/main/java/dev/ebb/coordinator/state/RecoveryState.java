@@ -87,7 +87,7 @@ public final class RecoveryState {
       var snapshot = new ByteArrayOutputStream();
       snapshotParts.forEach(part -> snapshot.writeBytes(part.content()));
       installedState = ClusterState.fromSnapshot(snapshot.toByteArray());
-      installedState.beginRecovery(install);
+      installedState.beginRecovery(install, /* hadOldRaftLog= */ deployments.getCurrent() != null);
     } else if (progress != null && isPending()) {
       progress =
           isListingSegments()
@@ -96,7 +96,8 @@ public final class RecoveryState {
     }
   }
 
-  void beginRecovery(long snapshotVersion, long snapshotTimeMs) {
+  void beginRecovery(
+      long snapshotVersion, long snapshotTimeMs, RecoveryProgress.@Nullable Origin origin) {
     // An unfinished recovery starts again, and still needs the deltas after its own snapshot.
     RecoveryProgress base =
         progress != null && isPending()
@@ -109,7 +110,8 @@ public final class RecoveryState {
                 List.of(),
                 List.of(),
                 List.of(),
-                List.of());
+                List.of(),
+                origin);
     progress =
         new RecoveryProgress(
             Stage.LISTING_SEGMENTS,
@@ -121,7 +123,8 @@ public final class RecoveryState {
                 .toList(),
             logs.getLogs().stream().map(LogMetadata::writer).toList(),
             base.logEnds(),
-            base.losses());
+            base.losses(),
+            base.origin());
     ownerships.setTruncationSuspended(true);
     membership.fenceAll(SKIPPED_NUMBER_COUNT);
     deployments.dropCandidate("the metadata was recovered during the deploy");

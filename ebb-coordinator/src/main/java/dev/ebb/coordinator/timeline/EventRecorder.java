@@ -3,6 +3,7 @@ package dev.ebb.coordinator.timeline;
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.TaskId;
+import dev.ebb.cluster.control.CallDescriptions;
 import dev.ebb.cluster.control.TaskReport;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.metadata.Command;
@@ -176,7 +177,9 @@ public final class EventRecorder {
       stoppedTasks.remove(report.task());
     } else if (report.phase() == TaskReport.Phase.STOPPED && stoppedTasks.add(report.task())) {
       String description =
-          report.task() + " stopped: " + report.detail().lines().findFirst().orElse("");
+          report.task()
+              + " stopped: "
+              + CallDescriptions.redactUserData(report.detail()).lines().findFirst().orElse("");
       recordEvent(new Event(loop.getWallTimeMs(), Event.FAILURE, description));
     }
   }
@@ -218,7 +221,8 @@ public final class EventRecorder {
         return Optional.empty();
       }
       if (command instanceof Command.RecordCrash crash && crash.owner().equals(fenced)) {
-        return Optional.of("crashed in " + crash.task() + ": " + crash.error());
+        return Optional.of(
+            "crashed in " + crash.task() + ": " + CallDescriptions.redactUserData(crash.error()));
       }
     }
     return Optional.of(

@@ -1,6 +1,7 @@
 package dev.ebb.coordinator.timeline;
 
 import dev.ebb.cluster.control.BilledUsage;
+import dev.ebb.cluster.control.CallDescriptions;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
@@ -54,6 +55,13 @@ public record History(
             .flatMap(page -> page.events().stream())
             .filter(event -> event.timeMs() >= startMs && event.timeMs() < endMs)
             .sorted(Comparator.comparingLong(Event::timeMs))
+            // Earlier releases have stored keys.
+            .map(
+                event ->
+                    new Event(
+                        event.timeMs(),
+                        event.kind(),
+                        CallDescriptions.redactUserData(event.description())))
             .toList();
     Cost cost = samples.stream().reduce(Sample::mergeWith).map(Cost::of).orElse(null);
     return new History(startMs, endMs, cost, downsample(samples), events);

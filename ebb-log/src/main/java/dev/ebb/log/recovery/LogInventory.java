@@ -71,6 +71,22 @@ public final class LogInventory implements AutoCloseable {
     return List.copyOf(holdersByWriter.keySet());
   }
 
+  /** Returns the incarnations that have used the disk of {@code node}, as far as it has said. */
+  public List<Incarnation> listDiskUsers(NodeId node) {
+    RecoveryMessage.SegmentList response = responses.get(node);
+    return response == null
+        ? List.of()
+        : response.incarnationTokens().stream().map(token -> new Incarnation(node, token)).toList();
+  }
+
+  /** Returns the nodes that have shown the original file of a segment which {@code log} names. */
+  public List<NodeId> listOriginalHolders(LogMetadata log) {
+    return getHolders(log).stream()
+        .filter(holder -> !holder.isCopy() && holder.number() < log.nextSegmentNumber())
+        .map(holder -> holder.replica().node())
+        .toList();
+  }
+
   /** Returns the nodes that have not shown an open segment which {@code log} has on them. */
   public List<NodeId> listLostReplicas(LogMetadata log) {
     var lost = new ArrayList<NodeId>();

@@ -39,12 +39,16 @@ public final class LogReplica implements AutoCloseable {
     } catch (IOException e) {
       throw new UncheckedIOException("cannot load the log segments of " + self.node(), e);
     }
+    var incarnations = new IncarnationFiles(disk);
+    incarnations.addIncarnation(self);
     appendListener =
         network.listen(
             AppendMessage.PROTOCOL, loop, new AppendService(loop, store, segments, self));
     recoveryListener =
         network.listen(
-            RecoveryMessage.PROTOCOL, loop, new RecoveryService(loop, network, segments, self));
+            RecoveryMessage.PROTOCOL,
+            loop,
+            new RecoveryService(loop, network, segments, incarnations, self));
     echoListener = EchoServer.listen(loop, network, self);
   }
 

@@ -23,12 +23,19 @@ final class RecoveryService implements Receiver<RecoveryMessage> {
   private final EventLoop loop;
   private final Network network;
   private final SegmentTable segments;
+  private final IncarnationFiles incarnations;
   private final Incarnation self;
 
-  RecoveryService(EventLoop loop, Network network, SegmentTable segments, Incarnation self) {
+  RecoveryService(
+      EventLoop loop,
+      Network network,
+      SegmentTable segments,
+      IncarnationFiles incarnations,
+      Incarnation self) {
     this.loop = loop;
     this.network = network;
     this.segments = segments;
+    this.incarnations = incarnations;
     this.self = self;
   }
 
@@ -102,10 +109,11 @@ final class RecoveryService implements Receiver<RecoveryMessage> {
       }
     }
     return CompletableFuture.allOf(files.toArray(CompletableFuture<?>[]::new))
-        .thenApply(
-            _ ->
+        .thenCombine(
+            loop.offload(incarnations::listTokens),
+            (_, tokens) ->
                 new RecoveryMessage.SegmentList(
-                    self, files.stream().map(CompletableFuture::join).toList()));
+                    self, files.stream().map(CompletableFuture::join).toList(), tokens));
   }
 
   private CompletableFuture<RecoveryMessage> readEntries(RecoveryMessage.Read request) {

@@ -23,6 +23,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * A writer's registered, unused segments. It prepares one at a time: first on the disks of all its
  * replicas, then through Raft. A replica that lacks a registered segment has thus lost its disk.
+ *
+ * <p>A spare without a worker among its replicas is used only once the object store's snapshot
+ * names it. A recovery can thus rule out that a segment has vanished with the dedicated
+ * coordinators' disks.
  */
 final class Spares implements AutoCloseable {
   private static final Duration MIN_CREATION_TIMEOUT = Duration.ofSeconds(1);
@@ -36,6 +40,7 @@ final class Spares implements AutoCloseable {
   private final Supplier<Placement> placement;
   private final Runnable onSpareAdded;
   private final List<Segment> spares = new ArrayList<>();
+  private final Set<Long> numbersAwaitingUpload = new HashSet<>();
   private List<List<Incarnation>> plan = List.of();
   private @Nullable SegmentCreation creation;
   private Cancellable timer = () -> {};
@@ -189,11 +194,28 @@ final class Spares implements AutoCloseable {
     if (outcome.isAccepted()) {
       isRegistering = false;
       spares.add(segment);
+      if (segment.replicas().stream().noneMatch(this::isWorker)) {
+        suspendUntilUpload(segment.number());
+      }
       reconcile();
       onSpareAdded.run();
     } else {
       timer = loop.schedule(REJECTION_DELAY, () -> isRegistering = false);
     }
+  }
+
+  private boolean isWorker(Incarnation replica) {
+    return Members.getMember(metadata, replica.node()).descriptor().isWorker();
+  }
+
+  private void suspendUntilUpload(long number) {
+    numbersAwaitingUpload.add(number);
+    loop.whenSucceeded(
+        metadata.awaitUpload(),
+        _ -> {
+          numbersAwaitingUpload.remove(number);
+          onSpareAdded.run();
+        });
   }
 
   private @Nullable Segment findSpare(List<Incarnation> replicas) {
@@ -206,7 +228,7 @@ final class Spares implements AutoCloseable {
   }
 
   private boolean isUsable(Segment segment) {
-    return peers.areUsable(segment.replicas());
+    return !numbersAwaitingUpload.contains(segment.number()) && peers.areUsable(segment.replicas());
   }
 
   private boolean hasInactiveReplica(Segment segment) {
