@@ -8,11 +8,13 @@ import dev.ebb.admin.http.QueryParameters;
 import dev.ebb.admin.http.Request;
 import dev.ebb.admin.http.Response;
 import dev.ebb.admin.http.Route;
+import dev.ebb.admin.topics.DeadLetterRoutes;
 import dev.ebb.api.codec.DecodingException;
 import dev.ebb.cluster.metadata.Deployment;
 import dev.ebb.cluster.security.Right;
 import dev.ebb.coordinator.OperatorRequest;
 import dev.ebb.coordinator.timeline.History;
+import dev.ebb.runtime.operator.ReplayTargets;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.util.List;
@@ -57,6 +59,7 @@ final class AdminRoutes {
         // The parameters of a deployment may be secrets.
         new Route(
             "GET", "/deployment", Right.ADMINISTER, _ -> relay(new AdminMessage.GetDeployment())),
+        new Route("GET", DeadLetterRoutes.TARGETS_PATH, Right.CONSUME, _ -> readReplayTargets()),
         new Route(
             "POST",
             "/deployment",
@@ -94,6 +97,15 @@ final class AdminRoutes {
         "POST", path, Right.ADMINISTER, request -> relay(parseRequest(request, parser)));
   }
 
+  private Response readReplayTargets() {
+    Reply reply = leader.apply(new AdminMessage.GetDeployment());
+    if (reply.statusCode() != HttpURLConnection.HTTP_OK) {
+      return createResponse(reply);
+    }
+    byte[] encoded = Json.MAPPER.readTree(reply.json()).path("encoded").binaryValue();
+    return Response.createJson(ReplayTargets.of(Deployment.CODEC.fromByteArray(encoded).layout()));
+  }
+
   private Response readHistory(Request request) {
     var query = new QueryParameters(request, Set.of("start_ms", "end_ms"));
     long startMs = query.getNumber("start_ms", Long.MAX_VALUE);
@@ -120,7 +132,10 @@ final class AdminRoutes {
   }
 
   Response relay(AdminMessage message) {
-    Reply reply = leader.apply(message);
+    return createResponse(leader.apply(message));
+  }
+
+  private static Response createResponse(Reply reply) {
     return Response.create(reply.statusCode(), Json.CONTENT_TYPE, reply.json() + "\n");
   }
 

@@ -7,9 +7,7 @@ import dev.ebb.api.codec.Decoder;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.catalog.CommittedOffset;
 import dev.ebb.runtime.graph.Topology;
-import dev.ebb.runtime.keyed.ShardSelector;
 import dev.ebb.runtime.operator.RedriveHeader;
-import dev.ebb.runtime.operator.UserCode;
 import dev.ebb.worker.output.OutputPartition;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -152,16 +150,7 @@ final class OffsetTranslator {
       OutputPartition.StoredRecord record, TaskId task, int shardCount) {
     KeyType<Object> keyType = oldTopology.getChain(task).findKeyType();
     return RedriveHeader.find(Message.CODEC.decode(new Decoder(record.content())))
-        .map(RedriveHeader::key)
-        .flatMap(
-            key ->
-                UserCode.tryCall(
-                    () ->
-                        keyType == null
-                            ? null
-                            : new ShardSelector()
-                                .selectShard(
-                                    keyType, keyType.codec().decode(new Decoder(key)), shardCount)))
+        .flatMap(header -> header.findShard(keyType, shardCount))
         .orElseGet(() -> record.selectShard(shardCount));
   }
 

@@ -8,6 +8,7 @@ import dev.ebb.cluster.metadata.Layout.StageDescriptor;
 import dev.ebb.cluster.metadata.Layout.StateDescriptor;
 import dev.ebb.cluster.metadata.SchemaHistory;
 import dev.ebb.cluster.metadata.StageOutline;
+import dev.ebb.runtime.graph.StageHistories;
 import dev.ebb.runtime.schema.Change;
 import dev.ebb.runtime.schema.Change.Severity;
 import dev.ebb.runtime.schema.KeySchemas;
@@ -79,11 +80,17 @@ public final class LayoutComparison {
     String subject = describeStage(after);
     if (after.isRemoved()) {
       if (!before.isRemoved()) {
-        changes.add(describeRemoval(after));
+        changes.add(
+            describeRemoval(after, previous.outlines().get(previous.stages().indexOf(before))));
       }
       return;
     }
-    if (before.isRemoved()) {
+    if (before.isRemoved() && StageHistories.isTable(after)) {
+      addChange(
+          Severity.LOSSY,
+          "table '%s' is added again, and starts empty; send its rows again after the deploy"
+              .formatted(after.name()));
+    } else if (before.isRemoved()) {
       addChange(Severity.COMPATIBLE, subject + " is added again");
     }
     if (before.chain() != after.chain()) {
@@ -149,16 +156,25 @@ public final class LayoutComparison {
     }
   }
 
-  private static Change describeRemoval(StageDescriptor stage) {
+  private static Change describeRemoval(StageDescriptor stage, @Nullable StageOutline outline) {
+    boolean isLoadingLookup =
+        stage.kind() == Kind.STATELESS && outline != null && outline.isBuffering();
     String consequence =
         switch (stage.kind()) {
-          case STATELESS -> "";
-          case KEYED -> ", with its state and timers";
+          case STATELESS ->
+              isLoadingLookup
+                  ? ", so the records that await the load of its table become dead letters"
+                  : "";
+          case KEYED ->
+              StageHistories.isTable(stage)
+                  ? ", with its table's rows, which a later version does not get back"
+                  : ", with its state and timers";
           case COMBINING, ASYNCHRONOUS, INPUT_TOPIC ->
               ", so its pending records become dead letters";
           case OUTPUT_TOPIC -> ", and stays readable";
         };
-    boolean isCompatible = stage.kind() == Kind.STATELESS || stage.kind() == Kind.OUTPUT_TOPIC;
+    boolean isCompatible =
+        (stage.kind() == Kind.STATELESS && !isLoadingLookup) || stage.kind() == Kind.OUTPUT_TOPIC;
     return new Change(
         isCompatible ? Severity.COMPATIBLE : Severity.LOSSY,
         describeStage(stage) + " is removed" + consequence);

@@ -13,12 +13,16 @@ import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.metadata.Ownership;
 import dev.ebb.cluster.metadata.RecoveryOverride;
 import dev.ebb.coordinator.OperatorRequest;
+import dev.ebb.runtime.operator.DeadLetterState;
+import dev.ebb.runtime.operator.RedriveHeader;
 import dev.ebb.simulated.cluster.ClusterConfig;
 import dev.ebb.simulated.cluster.SimulatedCluster;
 import dev.ebb.simulated.fault.Faults;
 import dev.ebb.simulation.Simulation;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -74,6 +78,24 @@ class StoppedTaskTest {
     verifyResults(repair);
     assertThat(client.listReceived("results", firstNumber).stream().filter(this::hasFailingKey))
         .isSorted();
+  }
+
+  @Test
+  void servesTheStatesOfItsDeadLetters() {
+    startAndStopTask(createPipeline(/* failsInSource= */ false));
+    simulation.runFor(Duration.ofSeconds(10));
+    var states = new CompletableFuture<Optional<List<DeadLetterState>>>();
+    var id = new RedriveHeader.Id(0, 0, 0, 0);
+
+    cluster
+        .getNode(getOwnership().owner().node())
+        .callWorker(
+            worker ->
+                worker
+                    .getStateReader()
+                    .readDeadLetterStates(stoppedTask, List.of(id), states::complete));
+
+    assertThat(simulation.await(states)).contains(List.of(DeadLetterState.PENDING));
   }
 
   @Test

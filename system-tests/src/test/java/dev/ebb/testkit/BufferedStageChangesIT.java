@@ -145,7 +145,7 @@ class BufferedStageChangesIT {
           count recount | count inserted recount | refused                          |
           none          | table                  | ok: new=null                     | loss: new
           table         | mark table             | ok: new!=row                     | ok: new=row
-          table         | none                   | loss: new                        | ok: new=null
+          table         | none                   | loss: new                        | loss: new=null
           unread-table  | table                  | loss: new=row                    | loss: new
           Text          | Renamed                | ok: old; new                     | ok: old; new
           Text          | Other                  | refused                          |

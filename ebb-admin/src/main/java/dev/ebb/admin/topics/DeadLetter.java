@@ -54,7 +54,7 @@ public record DeadLetter(int partition, long offset, Message message) {
         .orElse("");
   }
 
-  public View createView(DeadLetterState state) {
+  public View createView(DeadLetterState state, boolean isReplayable) {
     return new View(
         getId(),
         Instant.ofEpochMilli(message.timestampMs()).toString(),
@@ -63,7 +63,7 @@ public record DeadLetter(int partition, long offset, Message message) {
         message.value() == null ? null : renderRecord(message.value()),
         getHeader("error"),
         getHeader("stack").lines().toList(),
-        isReplayable(),
+        isReplayable,
         state.name().toLowerCase(Locale.ROOT));
   }
 

@@ -108,7 +108,8 @@ public final class DeadLetterExamples {
   }
 
   private static Example createExample(Group group, DeadLetter deadLetter) {
-    DeadLetter.View view = deadLetter.createView(DeadLetterState.PENDING);
+    DeadLetter.View view =
+        deadLetter.createView(DeadLetterState.PENDING, deadLetter.isReplayable());
     return new Example(
         group.stage,
         group.error,

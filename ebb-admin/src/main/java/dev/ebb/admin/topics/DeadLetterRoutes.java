@@ -29,6 +29,7 @@ public final class DeadLetterRoutes {
   public static final String DISCARDS_PATH = "/discards";
   public static final String STATES_PATH = "/dead-letter-states";
 
+  public static final String TARGETS_PATH = "/dead-letter-targets";
   public static final String CONTENT_TYPE = "application/vnd.ebb.records.v2";
   public static final Codec<List<Message>> BATCH_CODEC = Codecs.ofList(Message.CODEC);
 

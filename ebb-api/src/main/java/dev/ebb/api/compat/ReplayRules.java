@@ -222,6 +222,14 @@ public enum ReplayRules {
 
   /** A row in flight to a removed lookup becomes a dead letter, although its table keeps it. */
   ORPHANED_TABLE_ROWS(Revision.V4),
+  /** A dead letter that no stage has written is in no checksum. */
+  UNCHECKED_DEAD_LETTERS(Revision.V4),
+  /** A record of a removed handoff, input topic or combining stage has no replay header. */
+  UNREPLAYABLE_ORPHANS(Revision.V4),
+  /** Of a record that exceeds a dead letter's size, only an excerpt is kept. */
+  TRUNCATED_DEAD_LETTERS(Revision.V4),
+  /** A dead letter is not forwarded to the task that owns its key. */
+  UNFORWARDED_REPLAYS(Revision.V4),
 
   /** A dead letter without a whole outline is replayed although a nested JSON field is renamed. */
   UNCHECKED_NESTED_RENAMES(Revision.V3),

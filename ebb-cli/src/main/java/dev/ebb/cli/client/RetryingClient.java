@@ -12,6 +12,7 @@ import tools.jackson.databind.JsonNode;
 /** Repeats a request through backpressure and failures. */
 public final class RetryingClient implements AutoCloseable {
   private static final Duration RETRY_TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration STOPPED_TASK_TIMEOUT = Duration.ofSeconds(3);
 
   private final AdminClient client;
   private final RequestRetrier retrier = new RequestRetrier(RETRY_TIMEOUT);
@@ -33,11 +34,31 @@ public final class RetryingClient implements AutoCloseable {
     return sendWithRetries(_ -> client.postBytes(target, contentType, body));
   }
 
+  /** Like {@link #post}, but returns false if backpressure lasts while a task is stopped. */
+  public boolean postUnlessStopped(String target, String contentType, byte[] body)
+      throws IOException, InterruptedException {
+    long deadlineNanos = System.nanoTime() + STOPPED_TASK_TIMEOUT.toNanos();
+    return sendWithRetries(
+        _ -> {
+          try {
+            client.postBytes(target, contentType, body);
+            return true;
+          } catch (HttpStatusException response) {
+            if (response.getStatusCode() == TopicRoutes.HTTP_TOO_MANY_REQUESTS
+                && System.nanoTime() - deadlineNanos >= 0
+                && client.getJson("/status").path("tasks").path("stopped").asInt() > 0) {
+              return false;
+            }
+            throw response;
+          }
+        });
+  }
+
   public JsonNode getJson(String target) throws IOException, InterruptedException {
     return sendWithRetries(_ -> client.getJson(target));
   }
 
-  private JsonNode sendWithRetries(RequestRetrier.Request<JsonNode> request)
+  private <T> T sendWithRetries(RequestRetrier.Request<T> request)
       throws IOException, InterruptedException {
     while (true) {
       try {

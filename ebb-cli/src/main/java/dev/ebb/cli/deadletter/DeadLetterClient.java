@@ -6,25 +6,30 @@ import dev.ebb.admin.topics.DeadLetterRoutes;
 import dev.ebb.admin.topics.ReadRoute;
 import dev.ebb.api.Message;
 import dev.ebb.api.Pipeline;
+import dev.ebb.cli.client.HttpStatusException;
 import dev.ebb.cli.client.PageReader;
 import dev.ebb.cli.client.RetryingClient;
 import dev.ebb.gateway.batch.BatchEncoder;
 import dev.ebb.runtime.operator.DeadLetterState;
 import dev.ebb.runtime.operator.RedriveHeader;
+import dev.ebb.runtime.operator.ReplayTargets;
 import java.io.IOException;
+import java.net.HttpURLConnection;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Queue;
 import java.util.SequencedMap;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** Reads, replays and discards the dead letters of a cluster, in bounded memory. */
-record DeadLetterClient(RetryingClient client) {
+final class DeadLetterClient {
   private static final int MAX_BATCH_BYTES = 128 << 10;
   private static final int MAX_BATCH_SIZE = 1000;
 
@@ -38,6 +43,37 @@ record DeadLetterClient(RetryingClient client) {
   @FunctionalInterface
   interface BatchAction {
     void run(Batch batch) throws IOException, InterruptedException;
+  }
+
+  private final RetryingClient client;
+  private final Set<Integer> stoppedPartitions = new TreeSet<>();
+
+  DeadLetterClient(RetryingClient client) {
+    this.client = client;
+  }
+
+  /** Returns a test of whether the current version of the pipeline can take a dead letter. */
+  Predicate<DeadLetter> fetchReplayFilter() throws IOException, InterruptedException {
+    try {
+      ReplayTargets targets =
+          Json.MAPPER.treeToValue(
+              client.getJson(DeadLetterRoutes.TARGETS_PATH), ReplayTargets.class);
+      return deadLetter -> targets.canReplay(deadLetter.message());
+    } catch (HttpStatusException response) {
+      if (response.getStatusCode() != HttpURLConnection.HTTP_NOT_FOUND) {
+        throw response;
+      }
+      return DeadLetter::isReplayable; // The node runs release 0.4.0.
+    }
+  }
+
+  /** Throws if a partition has refused a replay or a discard. */
+  void requireAllPartitions() throws IOException {
+    if (!stoppedPartitions.isEmpty()) {
+      throw new IOException(
+          "the partitions %s were skipped, since they refuse commands while a task is stopped; see 'ebb status', and repeat this command once it runs"
+              .formatted(stoppedPartitions));
+    }
   }
 
   /**
@@ -65,29 +101,34 @@ record DeadLetterClient(RetryingClient client) {
     } while (!page.atEnd());
   }
 
-  /** Replays those of the pending dead letters that can be, and returns their number. */
-  int replayPending(Batch batch, @Nullable Integer stateChoice)
+  /** Replays {@code deadLetters} of {@code partition}, and returns how many its task has taken. */
+  int replayDeadLetters(int partition, List<DeadLetter> deadLetters, @Nullable Integer stateChoice)
       throws IOException, InterruptedException {
     List<Message> replays =
-        batch.listDeadLetters(DeadLetterState.PENDING).stream()
+        deadLetters.stream()
             .flatMap(deadLetter -> deadLetter.createReplay(stateChoice).stream())
             .toList();
-    if (!replays.isEmpty()) {
-      client.post(
-          formatTarget(DeadLetterRoutes.REPLAYS_PATH, batch.partition),
-          DeadLetterRoutes.CONTENT_TYPE,
-          DeadLetterRoutes.BATCH_CODEC.toByteArray(replays));
-    }
-    return replays.size();
+    return !replays.isEmpty()
+            && trySendCommand(
+                DeadLetterRoutes.REPLAYS_PATH,
+                partition,
+                DeadLetterRoutes.CONTENT_TYPE,
+                DeadLetterRoutes.BATCH_CODEC.toByteArray(replays))
+        ? replays.size()
+        : 0;
   }
 
   /** Discards the pending dead letters, and returns their number. */
   int discardPending(Batch batch) throws IOException, InterruptedException {
     List<RedriveHeader.Id> ids = listIds(batch.listDeadLetters(DeadLetterState.PENDING));
-    if (!ids.isEmpty()) {
-      client.postJson(formatTarget(DeadLetterRoutes.DISCARDS_PATH, batch.partition), ids);
-    }
-    return ids.size();
+    return !ids.isEmpty()
+            && trySendCommand(
+                DeadLetterRoutes.DISCARDS_PATH,
+                batch.partition,
+                Json.CONTENT_TYPE,
+                Json.MAPPER.writeValueAsBytes(ids))
+        ? ids.size()
+        : 0;
   }
 
   /** Removes the next dead letters of one partition. A large one goes alone. */
@@ -105,6 +146,18 @@ record DeadLetterClient(RetryingClient client) {
       batch.add(remaining.remove());
     }
     return batch;
+  }
+
+  /** A partition that has refused one command gets no later one, which keeps their order. */
+  private boolean trySendCommand(String path, int partition, String contentType, byte[] body)
+      throws IOException, InterruptedException {
+    boolean isSent =
+        !stoppedPartitions.contains(partition)
+            && client.postUnlessStopped(formatTarget(path, partition), contentType, body);
+    if (!isSent) {
+      stoppedPartitions.add(partition);
+    }
+    return isSent;
   }
 
   private Batch readStates(List<DeadLetter> deadLetters) throws IOException, InterruptedException {

@@ -7,6 +7,7 @@ import dev.ebb.cli.client.UrlOption;
 import dev.ebb.runtime.operator.DeadLetterState;
 import java.io.IOException;
 import java.util.concurrent.Callable;
+import java.util.function.Predicate;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -26,18 +27,26 @@ public final class DeadLettersCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     try (var client = new RetryingClient(urlOption.createClient())) {
-      new DeadLetterClient(client)
-          .forEachBatch(filter::isChosen, batch -> batch.states().forEach(this::printDeadLetter));
+      var deadLetters = new DeadLetterClient(client);
+      Predicate<DeadLetter> isReplayable = deadLetters.fetchReplayFilter();
+      deadLetters.forEachBatch(
+          filter::isChosen,
+          batch ->
+              batch
+                  .states()
+                  .forEach(
+                      (deadLetter, state) ->
+                          printDeadLetter(deadLetter, state, isReplayable.test(deadLetter))));
     }
     return 0;
   }
 
-  private void printDeadLetter(DeadLetter deadLetter, DeadLetterState state) {
+  private void printDeadLetter(DeadLetter deadLetter, DeadLetterState state, boolean isReplayable) {
     if (!showsOnlyPending || state == DeadLetterState.PENDING) {
       System.out.println(
           Json.MAPPER
               .writerWithDefaultPrettyPrinter()
-              .writeValueAsString(deadLetter.createView(state)));
+              .writeValueAsString(deadLetter.createView(state, isReplayable)));
     }
   }
 }

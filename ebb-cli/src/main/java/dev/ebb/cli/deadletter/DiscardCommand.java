@@ -28,8 +28,9 @@ final class DiscardCommand implements Callable<Integer> {
       var deadLetters = new DeadLetterClient(client);
       deadLetters.forEachBatch(
           filter::isChosen, batch -> discardedCount.addAndGet(deadLetters.discardPending(batch)));
+      System.out.printf("discarded %d dead letters%n", discardedCount.get());
+      deadLetters.requireAllPartitions();
     }
-    System.out.printf("discarded %d dead letters%n", discardedCount.get());
     return 0;
   }
 }

@@ -1,12 +1,15 @@
 package dev.ebb.cli.deadletter;
 
+import dev.ebb.admin.topics.DeadLetter;
 import dev.ebb.cli.client.RetryingClient;
 import dev.ebb.cli.client.UrlOption;
 import dev.ebb.cluster.system.ConfigurationException;
 import dev.ebb.runtime.operator.DeadLetterState;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -42,17 +45,21 @@ final class ReplayCommand implements Callable<Integer> {
     var excludedCount = new AtomicLong();
     try (var client = new RetryingClient(urlOption.createClient())) {
       var deadLetters = new DeadLetterClient(client);
+      Predicate<DeadLetter> isReplayable = deadLetters.fetchReplayFilter();
       deadLetters.forEachBatch(
           filter::isChosen,
           batch -> {
-            long count = deadLetters.replayPending(batch, stateChoice);
+            List<DeadLetter> pending = batch.listDeadLetters(DeadLetterState.PENDING);
+            List<DeadLetter> replayable = pending.stream().filter(isReplayable).toList();
+            long count = deadLetters.replayDeadLetters(batch.partition(), replayable, stateChoice);
             replayedCount.addAndGet(count + batch.listDeadLetters(DeadLetterState.REPLAYED).size());
-            excludedCount.addAndGet(batch.listDeadLetters(DeadLetterState.PENDING).size() - count);
+            excludedCount.addAndGet(pending.size() - replayable.size());
           });
+      System.out.printf(
+          "%d dead letters are replayed, now or earlier; %d cannot be%n",
+          replayedCount.get(), excludedCount.get());
+      deadLetters.requireAllPartitions();
     }
-    System.out.printf(
-        "%d dead letters are replayed, now or earlier; %d cannot be%n",
-        replayedCount.get(), excludedCount.get());
     return 0;
   }
 }

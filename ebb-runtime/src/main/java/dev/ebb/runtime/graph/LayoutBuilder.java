@@ -55,7 +55,8 @@ public final class LayoutBuilder {
             describeChains(counts),
             describeStages(stageStates),
             describeLinks(/* samplesKeys= */ true));
-    return StageOutlines.addOutlines(graph, stageStates, layout);
+    return StageOutlines.addOutlines(
+        graph, stageStates, previous, StageHistories.extendHistories(graph, previous, layout));
   }
 
   List<Deployment.ChainDescriptor> describeChains(ShardCounts counts) {
@@ -93,7 +94,7 @@ public final class LayoutBuilder {
           used.forEach(state -> states.computeIfAbsent(state.name(), _ -> backdateState(state)));
           stages.set(index, stages.get(index).withStates(List.copyOf(states.values())));
         });
-    return StageOutlines.addOutlines(graph, stageStates, previous.withStages(stages));
+    return StageOutlines.addOutlines(graph, stageStates, previous, previous.withStages(stages));
   }
 
   /** Returns nothing if {@code stored} belongs to another stage. */

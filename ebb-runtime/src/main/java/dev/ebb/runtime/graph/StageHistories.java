@@ -32,6 +32,21 @@ public final class StageHistories {
         .max();
   }
 
+  /** Returns whether {@code chain} began its copy of {@code table} after that had kept rows. */
+  static boolean hasLoadedCopy(Layout layout, StageGraph graph, Stage table, int chain) {
+    return findCopyVersion(layout, table.name(), chain).orElse(0)
+        > findCopyVersion(layout, table.name(), graph.getChainIndex(table))
+            .orElse(Integer.MAX_VALUE);
+  }
+
+  public static boolean isTable(StageDescriptor stage) {
+    return stage.states().stream()
+        .anyMatch(
+            state ->
+                !state.isRemoved()
+                    && state.name().equals(StateDescriptor.formatName(ROWS_KIND, ROWS_NAME)));
+  }
+
   /** Returns the schemas of the rows of {@code tableName}, whose own chain must have a copy. */
   public static SchemaHistory getRowHistory(Layout layout, String tableName) {
     return streamStages(layout, tableName)

@@ -10,8 +10,11 @@ import java.util.TreeMap;
 final class StageOutlines {
   private StageOutlines() {}
 
-  /** Returns {@code layout}, which describes {@code graph}, with its outlines. */
-  static Layout addOutlines(StageGraph graph, StageStates states, Layout layout) {
+  /**
+   * Returns {@code layout}, which describes {@code graph} and its tables' copies, with its
+   * outlines.
+   */
+  static Layout addOutlines(StageGraph graph, StageStates states, Layout previous, Layout layout) {
     var outlines = new TreeMap<Integer, StageOutline>();
     for (Stage stage : graph.getStages()) {
       List<StageOutline.Input> inputs =
@@ -19,15 +22,27 @@ final class StageOutlines {
               .filter(edge -> edge.target().index() == stage.index() && !edge.isBroadcast())
               .map(edge -> describeInput(graph, edge, layout))
               .toList();
+      int index = StageGraph.findStage(stage, layout).orElseThrow();
       boolean isBuffering =
           stage.operation() instanceof Stage.Combine
               || stage.operation() instanceof Stage.AsyncMap
-              || stage.usesEventTime();
-      outlines.put(
-          StageGraph.findStage(stage, layout).orElseThrow(),
-          new StageOutline(inputs, isBuffering, states.listCreatedStates(stage)));
+              || stage.usesEventTime()
+              || (stage.operation() instanceof Stage.Lookup lookup
+                  && (wasBuffering(previous, index)
+                      || StageHistories.hasLoadedCopy(
+                          layout,
+                          graph,
+                          graph.getStages().get(lookup.updates().upstreamIndex()),
+                          graph.getChainIndex(stage))));
+      outlines.put(index, new StageOutline(inputs, isBuffering, states.listCreatedStates(stage)));
     }
     return layout.withOutlines(outlines);
+  }
+
+  /** A lookup that now reads another table may still hold the records that awaited the last. */
+  private static boolean wasBuffering(Layout previous, int stageIndex) {
+    StageOutline outline = previous.outlines().get(stageIndex);
+    return outline != null && outline.isBuffering();
   }
 
   private static StageOutline.Input describeInput(StageGraph graph, Edge edge, Layout layout) {

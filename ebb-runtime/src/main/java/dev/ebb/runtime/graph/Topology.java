@@ -53,7 +53,7 @@ public record Topology(StageGraph graph, Layout layout) {
         new LayoutBuilder(graph, previous)
             .buildLayout(counts)
             .withFirstBinaryVersion(getFirstBinaryVersionAfter(previous));
-    var topology = new Topology(graph, StageHistories.extendHistories(graph, previous, layout));
+    var topology = new Topology(graph, layout);
     topology.validateLinks();
     return topology;
   }

@@ -16,11 +16,13 @@ public final class BoundedOutput implements ChainOutput {
   private final OutputQueue records;
   private final OutputQueue deadLetters;
   private final List<OutputQueue> queues;
+  private final LargeDeadLetters largeDeadLetters;
 
   BoundedOutput(TaskState state, ChainOutput output, int version) {
     records = new OutputQueue(state, "records", output, version);
     deadLetters = new OutputQueue(state, "dead-letters", output, version);
     queues = List.of(records, deadLetters);
+    largeDeadLetters = new LargeDeadLetters(state);
   }
 
   /** Returns false if a task with {@code tableNames} has never queued an output. */
@@ -48,10 +50,15 @@ public final class BoundedOutput implements ChainOutput {
     return queues;
   }
 
+  LargeDeadLetters getLargeDeadLetters() {
+    return largeDeadLetters;
+  }
+
   /** See {@link OutputQueue#storeFullChunks}. */
   void storeFullChunks() {
     records.storeFullChunks();
     deadLetters.storeFullChunks();
+    largeDeadLetters.storeDeadLetters();
   }
 
   boolean hasQueuedRecords() {

@@ -92,6 +92,7 @@ final class ChainContext {
   final Map<String, TableReplica> tablesByName = new HashMap<>();
   final Map<String, TaskValue<Integer>> pendingSendersByTable = new TreeMap<>();
   final DeadLetters deadLetters = new DeadLetters(this);
+  final OrphanedRecords orphans = new OrphanedRecords(this);
   final ShardSelector shardSelector = new ShardSelector();
   int maxEventTimeCalls = EventTimeKeyedOperator.MAX_BLOCK_CALLS;
   long blockNumber;
@@ -362,6 +363,12 @@ final class ChainContext {
     }
     output.appendMessage(Pipeline.DEAD_LETTER_TOPIC, timestampMs, scratch);
     return true;
+  }
+
+  /** Returns the shard of this chain that owns {@code key}. */
+  int selectShard(Object key) {
+    return shardSelector.selectShard(
+        Objects.requireNonNull(keyType), key, topology.getShardCount(task.chain()));
   }
 
   boolean ownsKey(KeyType<Object> keyType, Object key) {

@@ -29,11 +29,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,8 +46,6 @@ import org.jspecify.annotations.Nullable;
 public final class ChainExecutor {
   /** Enough records to overlap many reads, and few enough to stay in the CPU's cache. */
   public static final int BATCH_SIZE = 256;
-
-  private static final String REMOVED_SOURCE_NAME = "removed input topic";
 
   private final ChainContext chain;
   private final Operator[] operators;
@@ -296,6 +296,7 @@ public final class ChainExecutor {
         });
     watermarks.finishBlock();
     chain.output.getQueues().forEach(OutputQueue::storeAllChunks);
+    chain.output.getLargeDeadLetters().storeDeadLetters();
     if (!chain.isSpeculative) {
       for (Operator operator : operators) {
         operator.collectCounts(counters::addCount);
@@ -347,7 +348,7 @@ public final class ChainExecutor {
   /** Offers a record of the input topic of a source chain. */
   public void offerMessage(Message message) {
     if (!isSource) {
-      chain.deadLetters.addOrphanedRecord(REMOVED_SOURCE_NAME, message);
+      chain.orphans.addSourceMessage(message);
       return;
     }
     operators[0].addMessage(message, chain.takeInputPosition());
@@ -392,13 +393,14 @@ public final class ChainExecutor {
     HandoffReader reader = readersByLink[linkIndex];
     lastReader = reader;
     long position = chain.takeInputPosition();
+    if (HandoffHeader.isDeadLetter(header)) {
+      replayer.offerForwarded(
+          Message.CODEC.fromByteArray(decoder.readRaw(decoder.getRemaining()).toByteArray()));
+      return;
+    }
     if (reader == null) {
-      Layout layout = chain.topology.layout();
-      Layout.Link link = layout.links().get(linkIndex);
-      if (!HandoffHeader.isWatermark(header)
-          && (chain.follows(ReplayRules.ORPHANED_TABLE_ROWS)
-              || !TableCopy.carriesKeptRows(layout, link))) {
-        chain.deadLetters.addOrphanedRecord(link.name(), new Message(null, encoded));
+      if (!HandoffHeader.isWatermark(header)) {
+        chain.orphans.addHandoff(linkIndex, encoded, senderVersion);
       }
       return;
     }
@@ -425,7 +427,7 @@ public final class ChainExecutor {
     if (isSource) {
       operators[0].rejectInput(payload, cause);
     } else {
-      chain.deadLetters.addOrphanedRecord(REMOVED_SOURCE_NAME, new Message(null, payload));
+      chain.orphans.addUndecodableBatch(payload);
     }
   }
 
@@ -602,11 +604,17 @@ public final class ChainExecutor {
     return watermarks.describeProgress(nowMs);
   }
 
-  /** Returns, for each of the chain's stages, a checksum of what it sent in the current block. */
+  /**
+   * Returns, for each of the chain's stages, a checksum of what it sent in the current block. One
+   * more follows if the block has dead letters that no stage has written.
+   */
   public int[] getChecksums() {
     int[] checksums = new int[operators.length];
     Arrays.setAll(checksums, index -> (int) operators[index].checksum.getValue());
-    return checksums;
+    OptionalInt other = chain.deadLetters.findOwnChecksum();
+    return other.isEmpty()
+        ? checksums
+        : IntStream.concat(Arrays.stream(checksums), other.stream()).toArray();
   }
 
   /** Returns what the operators hold outside the store. Call it between blocks. */

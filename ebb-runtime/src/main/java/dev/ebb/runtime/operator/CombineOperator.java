@@ -27,7 +27,7 @@ final class CombineOperator extends Operator {
   private static final long MAX_BUFFER_BYTES = 4 << 20;
 
   /** Ends the name of a buffer that describes unencodable groups. No stage's name has a slash. */
-  private static final String REJECTED_SUFFIX = "/rejected";
+  static final String REJECTED_SUFFIX = "/rejected";
 
   private final Stage.Combine combine;
   private final Codec<Object> codec;

@@ -1,6 +1,5 @@
 package dev.ebb.runtime.operator;
 
-import dev.ebb.api.Message;
 import java.util.Arrays;
 import java.util.List;
 
@@ -56,11 +55,6 @@ final class CombineStages {
         return;
       }
     }
-    buffer
-        .records()
-        .forEach(
-            record ->
-                chain.deadLetters.addOrphanedRecord(
-                    buffer.getNameWithoutVersion(), new Message(null, record)));
+    chain.orphans.addCombinedRecords(buffer);
   }
 }

@@ -2,6 +2,7 @@ package dev.ebb.runtime.operator;
 
 import dev.ebb.api.KeyType;
 import dev.ebb.api.Message;
+import dev.ebb.api.Stage;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Decoder;
@@ -21,10 +22,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Gives dead letters back to their stages, or discards them. A second request has no effect. */
 final class DeadLetterReplayer {
+
+  private record Resolved(Message deadLetter, boolean isForwarded) {}
 
   private final ChainContext chain;
   private final Map<Integer, Operator> operatorsByStage;
@@ -32,8 +37,8 @@ final class DeadLetterReplayer {
   private final ArrayDeque<Message> pending = new ArrayDeque<>();
   private final ArrayDeque<RedriveHeader.Id> pendingDiscards = new ArrayDeque<>();
 
-  /** Whether the first of {@link #pending} counts as replayed, but its timer waits for a read. */
-  private boolean isFirstResolved;
+  /** The dead letters that count as replayed, here or in the task that has forwarded them. */
+  private final ArrayDeque<Resolved> resolved = new ArrayDeque<>();
 
   DeadLetterReplayer(
       ChainContext chain, Map<Integer, Operator> operatorsByStage, List<Partitioner> routers) {
@@ -45,6 +50,12 @@ final class DeadLetterReplayer {
   void offerDeadLetters(List<Message> deadLetters) {
     if (!chain.isSpeculative) {
       pending.addAll(deadLetters);
+    }
+  }
+
+  void offerForwarded(Message deadLetter) {
+    if (!chain.isSpeculative) {
+      resolved.add(new Resolved(deadLetter, /* isForwarded= */ true));
     }
   }
 
@@ -60,28 +71,40 @@ final class DeadLetterReplayer {
       var _ = tryResolve(pendingDiscards.getFirst(), DeadLetterState.DISCARDED);
       pendingDiscards.removeFirst();
     }
+    replayResolved();
     while (!pending.isEmpty()) {
-      Message deadLetter = pending.getFirst();
-      isFirstResolved =
-          isFirstResolved || tryResolve(RedriveHeader.Id.of(deadLetter), DeadLetterState.REPLAYED);
-      if (isFirstResolved) {
-        replayRecord(deadLetter);
+      RedriveHeader.Id id = RedriveHeader.Id.of(pending.getFirst());
+      Message deadLetter = chain.output.getLargeDeadLetters().expandExcerpt(pending.getFirst(), id);
+      if (tryResolve(id, DeadLetterState.REPLAYED)) {
+        resolved.add(new Resolved(deadLetter, /* isForwarded= */ false));
       }
-      isFirstResolved = false;
       pending.removeFirst();
+      replayResolved();
+    }
+  }
+
+  private void replayResolved() {
+    while (!resolved.isEmpty()) {
+      replayRecord(resolved.getFirst().deadLetter, resolved.getFirst().isForwarded);
+      resolved.removeFirst();
     }
   }
 
   /** Gives {@code deadLetter} to its stage, or else writes it to the dead-letter topic. */
   void replayRecord(Message deadLetter) {
+    replayRecord(deadLetter, /* isForwarded= */ false);
+  }
+
+  private void replayRecord(Message deadLetter, boolean isForwarded) {
     RedriveHeader header = RedriveHeader.find(deadLetter).orElseThrow();
     try {
       chooseState(header);
-      if (header.input().equals(FailedTimer.INPUT)
-          || header.input().equals(FailedTimer.PROCESSING_TIME_INPUT)) {
-        restoreTimer(new FailedTimer(deadLetter), header);
-      } else {
-        deliverRecord(deadLetter, header);
+      Object foreignKey = deliverUnlessForeign(deadLetter, header);
+      if (foreignKey != null) {
+        if (isForwarded || chain.follows(ReplayRules.UNFORWARDED_REPLAYS)) {
+          throw chain.deadLetters.createOrphanError();
+        }
+        chain.deadLetters.forwardDeadLetter(deadLetter, header, chain.selectShard(foreignKey));
       }
     } catch (Exception | AssertionError e) {
       chain.deadLetters.addFailedReplay(deadLetter, header, e);
@@ -95,10 +118,40 @@ final class DeadLetterReplayer {
         deadLetter, header, new RedriveInputs(chain).listCandidates(header).getFirst());
   }
 
+  /**
+   * Returns the dead letter's key if only the task that owns it can take it, and otherwise null.
+   */
+  private @Nullable Object deliverUnlessForeign(Message deadLetter, RedriveHeader header) {
+    if (FailedTimer.isTimer(header)) {
+      return restoreTimer(new FailedTimer(deadLetter), header);
+    }
+    if (OrphanedRecords.isHandoff(header)) {
+      OrphanedRecords.Handoff handoff = chain.orphans.decodeHandoff(deadLetter);
+      return routeRecord(handoff.edge(), handoff.key(), handoff.record(), header);
+    }
+    if (OrphanedRecords.isSourceMessage(header)) {
+      getSourceOperator()
+          .addMessage(header.removeFailureHeaders(deadLetter), getPosition(header.id()));
+      return null;
+    }
+    if (header.input().equals(LargeDeadLetters.INPUT)) {
+      throw new IllegalStateException("the task has lost the record of this excerpt");
+    }
+    return deliverRecord(deadLetter, header);
+  }
+
+  private Operator getSourceOperator() {
+    return operatorsByStage.values().stream()
+        .filter(operator -> operator.stage.operation() instanceof Stage.Source)
+        .findAny()
+        .orElseThrow(chain.deadLetters::createOrphanError);
+  }
+
   private boolean tryResolve(RedriveHeader.Id id, DeadLetterState newState) {
     var states = new DeadLetterStates(chain.state);
     boolean isPending = states.getState(id) == DeadLetterState.PENDING;
     if (isPending) {
+      chain.output.getLargeDeadLetters().removeDeadLetter(id);
       states.setState(id, newState);
     }
     return isPending;
@@ -115,7 +168,7 @@ final class DeadLetterReplayer {
     }
   }
 
-  private void restoreTimer(FailedTimer timer, RedriveHeader header) {
+  private @Nullable Object restoreTimer(FailedTimer timer, RedriveHeader header) {
     KeyedOperator target =
         operatorsByStage.values().stream()
             .filter(operator -> operator.stage.name().equals(header.stage()))
@@ -123,14 +176,23 @@ final class DeadLetterReplayer {
             .map(KeyedOperator.class::cast)
             .findAny()
             .orElseThrow(chain.deadLetters::createOrphanError);
-    Codec<Object> keyCodec = Objects.requireNonNull(target.stage.keyType()).codec();
+    KeyType<Object> keyType = Objects.requireNonNull(target.stage.keyType());
+    Object key =
+        header.key() == null ? timer.parseKey(keyType.codec()) : header.decodeKey(keyType.codec());
+    if (!chain.follows(ReplayRules.UNFORWARDED_REPLAYS)) {
+      if (header.key() == null) {
+        timer.requireKeyText(keyType.formatKey(key));
+      }
+      if (!chain.ownsKey(keyType, key)) {
+        return key;
+      }
+    }
     target.restoreTimer(
-        header.key() == null ? timer.parseKey(keyCodec) : header.decodeKey(keyCodec),
-        timer.getTimeMs(),
-        header.input().equals(FailedTimer.PROCESSING_TIME_INPUT));
+        key, timer.getTimeMs(), header.input().equals(FailedTimer.PROCESSING_TIME_INPUT));
+    return null;
   }
 
-  private void deliverRecord(Message deadLetter, RedriveHeader header) {
+  private @Nullable Object deliverRecord(Message deadLetter, RedriveHeader header) {
     List<Edge> edges = new RedriveInputs(chain).listCandidates(header);
     Edge edge = edges.getFirst();
     Object record = decodeRecord(deadLetter, header, edge);
@@ -139,6 +201,12 @@ final class DeadLetterReplayer {
     }
     KeyType<Object> keyType = edge.getKeyType();
     Object key = header.key() == null || keyType == null ? null : header.decodeKey(keyType.codec());
+    return routeRecord(edge, key, record, header);
+  }
+
+  private @Nullable Object routeRecord(
+      Edge edge, @Nullable Object key, Object record, RedriveHeader header) {
+    KeyType<Object> keyType = edge.getKeyType();
     Operator target = operatorsByStage.get(edge.target().index());
     var batch = new RecordBatch(1);
     batch.add(
@@ -148,17 +216,21 @@ final class DeadLetterReplayer {
         edge);
     if (target != null && (keyType == null || (key != null && chain.ownsKey(keyType, key)))) {
       target.addInputs(batch, edge, /* isLastReader= */ true);
-    } else {
-      routers.stream()
-          .filter(
-              partitioner ->
-                  partitioner.getEdge().id() == edge.id()
-                      && chain.topology.graph().crossesTasks(edge))
-          .filter(partitioner -> partitioner.hasLocalUpstream() || canReroute(edge))
-          .findAny()
-          .orElseThrow(chain.deadLetters::createOrphanError)
-          .route(batch, /* isLastReader= */ true);
+      return null;
     }
+    Optional<Partitioner> router =
+        routers.stream()
+            .filter(
+                partitioner ->
+                    partitioner.getEdge().id() == edge.id()
+                        && chain.topology.graph().crossesTasks(edge))
+            .filter(partitioner -> partitioner.hasLocalUpstream() || canReroute(edge))
+            .findAny();
+    if (router.isEmpty() && target != null && key != null) {
+      return key;
+    }
+    router.orElseThrow(chain.deadLetters::createOrphanError).route(batch, /* isLastReader= */ true);
+    return null;
   }
 
   private Object decodeRecord(Message deadLetter, RedriveHeader header, Edge edge) {

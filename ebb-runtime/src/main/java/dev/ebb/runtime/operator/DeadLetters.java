@@ -3,6 +3,7 @@ package dev.ebb.runtime.operator;
 import dev.ebb.api.Message;
 import dev.ebb.api.Stage;
 import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.codec.Encoder;
 import dev.ebb.api.codec.Schema;
 import dev.ebb.api.codec.SelfDescribingCodec;
 import dev.ebb.api.codec.UnsupportedTypeException;
@@ -10,16 +11,21 @@ import dev.ebb.api.compat.LegacyForm;
 import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.cluster.control.Counters;
 import dev.ebb.cluster.control.ErrorTypes;
+import dev.ebb.cluster.metadata.Layout;
 import dev.ebb.runtime.graph.Edge;
 import dev.ebb.runtime.keyed.UnreadableKey;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.StringJoiner;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +47,11 @@ final class DeadLetters {
 
   private final ChainContext chain;
   private final Map<Counters.Key, Long> countsByError = new LinkedHashMap<>();
+
+  /** Covers the current block's dead letters that no stage's checksum does. */
+  private final CRC32C ownChecksum = new CRC32C();
+
+  private boolean hasOwnChecksum;
   private int countInBlock;
   private int lowestIndexInBlock;
 
@@ -51,6 +62,13 @@ final class DeadLetters {
   void beginBlock() {
     lowestIndexInBlock = 0;
     countInBlock = 0;
+    ownChecksum.reset();
+    hasOwnChecksum = false;
+  }
+
+  /** Returns nothing if each dead letter of the current block is in a stage's checksum. */
+  OptionalInt findOwnChecksum() {
+    return hasOwnChecksum ? OptionalInt.of((int) ownChecksum.getValue()) : OptionalInt.empty();
   }
 
   /** Passes on the counts, by stage and error type, since the previous call. */
@@ -149,18 +167,59 @@ final class DeadLetters {
         () -> FailedTimer.createHeader(id, stage.name(), input, encodeKey(stage, key)));
   }
 
-  /** Writes a record whose stage or link this version lacks. */
-  void addOrphanedRecord(String removedName, Message original) {
-    writeDeadLetter(removedName, original, createOrphanError(), () -> null);
+  /**
+   * Writes a record whose stage or link this version lacks. A replay needs {@code headerFactory}.
+   */
+  void addOrphanedRecord(
+      String removedName,
+      Message original,
+      @Nullable Function<RedriveHeader.Id, RedriveHeader> headerFactory) {
+    updateOwnChecksum(removedName);
+    RedriveHeader header =
+        headerFactory == null || chain.follows(ReplayRules.UNREPLAYABLE_ORPHANS)
+            ? null
+            : headerFactory.apply(createNegativeId());
+    writeDeadLetter(removedName, original, createOrphanError(), () -> header);
+  }
+
+  /** Passes {@code deadLetter} to the task of {@code shard} in this chain, which replays it. */
+  void forwardDeadLetter(Message deadLetter, RedriveHeader header, int shard) {
+    List<Layout.Link> links = chain.topology.layout().links();
+    int linkIndex =
+        IntStream.range(0, links.size())
+            .filter(index -> links.get(index).targetChain() == chain.task.chain())
+            .findFirst()
+            .orElseThrow(this::createOrphanError);
+    Encoder handoff = chain.beginRecord();
+    handoff.writeVarLong(HandoffHeader.ofDeadLetter(linkIndex));
+    Message.CODEC.encode(deadLetter, handoff);
+    // A replay of the block may encode a held record's hash table in another order.
+    var checkedForm = new Encoder();
+    checkedForm.writeVarLong(shard);
+    chain.sendHandoff(chain.task.chain(), shard, ownChecksum, checkedForm);
+    updateOwnChecksum(header.stage());
   }
 
   /** Writes a dead letter again that could not be given to its stage. */
   void addFailedReplay(Message deadLetter, RedriveHeader header, Throwable cause) {
+    updateOwnChecksum(header.stage());
+    writeAgain(deadLetter, header, cause);
+  }
+
+  private void writeAgain(Message deadLetter, RedriveHeader header, Throwable cause) {
     writeDeadLetter(
         header.stage(),
         header.removeFailureHeaders(deadLetter),
         cause,
-        () -> header.withId(createId()));
+        // An excerpt fails only if an accepted loss has taken its record.
+        () -> header.input().equals(LargeDeadLetters.INPUT) ? null : header.withId(createId()));
+  }
+
+  private void updateOwnChecksum(String stageName) {
+    if (!chain.follows(ReplayRules.UNCHECKED_DEAD_LETTERS)) {
+      hasOwnChecksum = true;
+      ownChecksum.update(stageName.getBytes(StandardCharsets.UTF_8));
+    }
   }
 
   /** Writes a record of {@link #createReplayableMessage} whose outside call has failed. */
@@ -175,7 +234,7 @@ final class DeadLetters {
                         chain.formatKey(
                             header.decodeKey(Objects.requireNonNull(stage.keyType()).codec())))
                 .orElse(null);
-    addFailedReplay(
+    writeAgain(
         keyText == null || header.schema() == null
             ? request
             : new Message(Bytes.encodeUtf8(keyText), request.value()),
@@ -209,7 +268,8 @@ final class DeadLetters {
           UserCode.tryCall(headerFactory)
               .flatMap(header -> UserCode.tryCall(() -> header.appendTo(whole)))
               .orElse(null);
-      if ((replayable != null && chain.tryAppendDeadLetter(replayable))
+      if ((replayable != null
+              && (chain.tryAppendDeadLetter(replayable) || tryStoreLarge(replayable, failure)))
           || chain.tryAppendDeadLetter(whole)) {
         return;
       }
@@ -219,6 +279,36 @@ final class DeadLetters {
             describeFailure(stageName, createExcerpt(original), failure))) {
       throw new IllegalStateException("cannot encode a dead letter of stage '" + stageName + "'");
     }
+  }
+
+  /** Keeps {@code replayable} in the store, and writes an excerpt through which it is replayed. */
+  private boolean tryStoreLarge(Message replayable, Throwable failure) {
+    byte[] encoded =
+        chain.follows(ReplayRules.TRUNCATED_DEAD_LETTERS)
+            ? null
+            : UserCode.tryCall(() -> Message.CODEC.toByteArray(replayable)).orElse(null);
+    if (encoded == null) {
+      return false;
+    }
+    RedriveHeader header = RedriveHeader.find(replayable).orElseThrow();
+    var reference =
+        new RedriveHeader(
+            header.id(),
+            header.stage(),
+            LargeDeadLetters.INPUT,
+            header.key(),
+            null,
+            /* headerCount= */ 1,
+            null,
+            /* isTopic= */ false,
+            header.hasLegacyForm(),
+            /* stateChoice= */ null);
+    if (!chain.tryAppendDeadLetter(
+        reference.appendTo(describeFailure(header.stage(), createExcerpt(replayable), failure)))) {
+      return false;
+    }
+    chain.output.getLargeDeadLetters().addDeadLetter(header.id(), encoded);
+    return true;
   }
 
   private RedriveHeader createHeader(Edge edge, @Nullable Object key, Object record) {

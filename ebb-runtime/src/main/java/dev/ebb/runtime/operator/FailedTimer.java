@@ -46,12 +46,31 @@ record FailedTimer(Message message) {
         id, stageName, input, key, null, /* headerCount= */ 1, null, /* isTopic= */ false);
   }
 
+  static boolean isTimer(RedriveHeader header) {
+    return header.input().equals(INPUT) || header.input().equals(PROCESSING_TIME_INPUT);
+  }
+
+  String getKeyText() {
+    return Objects.requireNonNull(message.key()).decodeUtf8();
+  }
+
+  /**
+   * Throws unless the result of {@link #parseKey}, whose text is {@code parsedText}, is its key.
+   */
+  void requireKeyText(String parsedText) {
+    if (!parsedText.equals(getKeyText())) {
+      throw new IllegalStateException(
+          "an earlier release stored only the text of this timer's key, which is not the key"
+              + " itself");
+    }
+  }
+
   long getTimeMs() {
     return Long.parseLong(
         Objects.requireNonNull(message.headers().getFirst().value()).decodeUtf8());
   }
 
   Object parseKey(Codec<?> keyCodec) {
-    return KeyText.parseKey(keyCodec, Objects.requireNonNull(message.key()).decodeUtf8());
+    return KeyText.parseKey(keyCodec, getKeyText());
   }
 }

@@ -1,22 +1,32 @@
 package dev.ebb.runtime.operator;
 
-/**
- * The number at the start of each handoff. It names a link, and says whether a watermark of an
- * earlier release follows.
- */
+/** The number at the start of each handoff. It names a link, and says what follows. */
 public final class HandoffHeader {
+  private static final int DEAD_LETTER_FLAG = 1 << 20;
+  private static final int FLAGS = DEAD_LETTER_FLAG;
+
   private HandoffHeader() {}
 
   static int ofRecord(int linkIndex) {
     return 2 * linkIndex;
   }
 
+  /** Precedes a dead letter that a task passes to another of the link's target chain. */
+  static int ofDeadLetter(int linkIndex) {
+    return ofRecord(linkIndex) | DEAD_LETTER_FLAG;
+  }
+
+  static boolean isDeadLetter(long header) {
+    return (header & DEAD_LETTER_FLAG) != 0;
+  }
+
+  /** Precedes a watermark of an earlier release. */
   static int ofWatermark(int linkIndex) {
     return 2 * linkIndex + 1;
   }
 
   public static long getLinkIndex(long header) {
-    return header >>> 1;
+    return (header & ~FLAGS) >>> 1;
   }
 
   public static boolean isWatermark(long header) {

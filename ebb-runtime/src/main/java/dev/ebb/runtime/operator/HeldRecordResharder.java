@@ -4,7 +4,6 @@ import dev.ebb.api.KeyType;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.runtime.keyed.EntryResharder;
-import dev.ebb.runtime.keyed.ShardSelector;
 import dev.ebb.runtime.keyed.TaskState;
 import dev.ebb.runtime.operator.HeldRecords.Bounds;
 import dev.ebb.runtime.operator.HeldRecords.Entry;
@@ -25,7 +24,6 @@ public final class HeldRecordResharder {
   private final KeyType<Object> keyType;
   private final int shardCount;
   private final EntryResharder.Output output;
-  private final ShardSelector shardSelector = new ShardSelector();
   private final PriorityQueue<Cursor> cursors =
       new PriorityQueue<>(Comparator.comparingLong(cursor -> cursor.first.watermarkMs()));
 
@@ -104,9 +102,7 @@ public final class HeldRecordResharder {
   private int selectShard(Entry entry) {
     RedriveHeader header = RedriveHeader.find(entry.decodeMessage()).orElseThrow();
 
-    return UserCode.tryCall(
-            () -> shardSelector.selectShard(keyType, header.decodeKey(keyType.codec()), shardCount))
-        .orElse(0);
+    return header.findShard(keyType, shardCount).orElse(0);
   }
 
   static Bytes encodeKey(long... fields) {

@@ -1,5 +1,6 @@
 package dev.ebb.runtime.operator;
 
+import dev.ebb.api.KeyType;
 import dev.ebb.api.Message;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
@@ -9,6 +10,7 @@ import dev.ebb.api.codec.Encoder;
 import dev.ebb.api.codec.Schema;
 import dev.ebb.api.compat.LegacyForm;
 import dev.ebb.cluster.io.VersionedCodec;
+import dev.ebb.runtime.keyed.ShardSelector;
 import dev.ebb.runtime.schema.compat.StoredOutline;
 import java.util.ArrayList;
 import java.util.List;
@@ -155,6 +157,16 @@ public record RedriveHeader(
     return hasLegacyForm
         ? LegacyForm.call(() -> keyCodec.decode(decoder))
         : keyCodec.decode(decoder);
+  }
+
+  /**
+   * Returns the owner of {@code key} among {@code shardCount}, or nothing without a readable key.
+   */
+  public Optional<Integer> findShard(@Nullable KeyType<Object> keyType, int shardCount) {
+    return key == null || keyType == null
+        ? Optional.empty()
+        : UserCode.tryCall(
+            () -> new ShardSelector().selectShard(keyType, decodeKey(keyType.codec()), shardCount));
   }
 
   public Message appendTo(Message deadLetter) {

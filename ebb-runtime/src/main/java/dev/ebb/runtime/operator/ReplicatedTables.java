@@ -20,7 +20,9 @@ public final class ReplicatedTables {
   }
 
   public static boolean containsTable(String tableName) {
-    return tableName.equals(DeadLetterStates.TABLE_NAME) || isInEveryShard(tableName);
+    return tableName.equals(DeadLetterStates.TABLE_NAME)
+        || tableName.equals(LargeDeadLetters.TABLE_NAME)
+        || isInEveryShard(tableName);
   }
 
   /** Returns whether one old shard has all entries, which must not be mixed with another's. */

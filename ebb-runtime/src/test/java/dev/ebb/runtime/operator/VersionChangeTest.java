@@ -209,7 +209,13 @@ class VersionChangeTest {
     public void appendMessage(String topic, long timestampMs, Encoder message) {
       assertThat(topic).isEqualTo(Pipeline.DEAD_LETTER_TOPIC);
       deadLetters.add(Message.CODEC.fromByteArray(message.toByteArray()));
-      errors.add(deadLetters.getLast().headers().get(1).value().decodeUtf8());
+      errors.add(
+          deadLetters.getLast().headers().stream()
+              .filter(header -> header.name().equals("error"))
+              .findAny()
+              .orElseThrow()
+              .value()
+              .decodeUtf8());
     }
   }
 }

@@ -9,11 +9,24 @@ public final class Discontinuity {
   /** Far more than a task can use between two checkpoints. */
   private static final long STRIDE = 1L << 44;
 
+  private static final long MIN_TIME_JUMP = 1_000_000;
+
   private Discontinuity() {}
 
   /** Returns the number that replaces {@code nextNumber}. */
   public static long skipAhead(long nextNumber) {
     return (nextNumber / STRIDE + 1) * STRIDE;
+  }
+
+  /**
+   * Returns the offset that replaces {@code nextOffset} of an output. After a restore, offsets are
+   * behind the time in microseconds, and must stay so for the next restore to exceed them.
+   */
+  public static long skipOffset(long nextOffset, long nowMs) {
+    long nowMicros = 1000 * nowMs;
+    return hasSkipped(nextOffset) && nowMicros > nextOffset + MIN_TIME_JUMP
+        ? Math.min(nowMicros, skipAhead(nextOffset))
+        : skipAhead(nextOffset);
   }
 
   /**

@@ -87,10 +87,10 @@ public final class Outbox {
 
   /**
    * Returns whether the tasks of {@code chain} may send on {@code link}. Those of its target chain
-   * forward the records to which a later version gives another task's key.
+   * forward the records and the dead letters whose key another task owns.
    */
   public static boolean canSend(int chain, Layout.Link link) {
-    return link.sourceChain() == chain || (link.targetChain() == chain && !link.sendsKey());
+    return link.sourceChain() == chain || link.targetChain() == chain;
   }
 
   /** Makes room for the chains and links that {@code layout} adds. */

@@ -302,17 +302,33 @@ public final class OutputPartition {
     return earlierRecordCount + Discontinuity.countSinceSkip(readableEndOffset);
   }
 
-  public void skipAhead() {
+  /**
+   * Reads what {@link #skipAhead} needs.
+   *
+   * @throws dev.ebb.state.StateUnavailableException if a count must be fetched first
+   */
+  public void loadRecordCounts() {
+    countRecords();
+    var _ = selectRecordCount(countedSkipCount - 1).get(Codecs.LONG);
+  }
+
+  /** Starts a {@link Discontinuity}. Call it right after {@link #loadRecordCounts}. */
+  public void skipAhead(long nowMs) {
+    long offset = Discontinuity.skipOffset(endOffset, nowMs);
+    if (Discontinuity.countSkips(offset) == Discontinuity.countSkips(endOffset)) {
+      skipTo(offset);
+      return;
+    }
     selectRecordCount(Discontinuity.countSkips(endOffset))
         .put(Codecs.LONG, Discontinuity.countSinceSkip(endOffset));
     state.getStore().commit();
-    endOffset = Discontinuity.skipAhead(endOffset);
+    endOffset = offset;
     readableEndOffset = endOffset;
   }
 
   /**
    * Numbers the next record {@code offset}, and keeps the record count. Reads of the store must
-   * block.
+   * block, unless the counts are loaded.
    */
   public void skipTo(long offset) {
     long recordCount = countRecords();

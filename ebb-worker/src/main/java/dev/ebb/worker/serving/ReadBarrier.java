@@ -81,7 +81,15 @@ public final class ReadBarrier implements AutoCloseable {
    * are durable.
    */
   <T> void readState(Task task, Supplier<T> read, Consumer<Optional<T>> callback) {
-    new StateRead<>(task, read, callback).poll();
+    new StateRead<>(task, task.getLoggedEndBlockNumber(), read, callback).poll();
+  }
+
+  /**
+   * Like {@link #readState}, for state that changes before its input is acknowledged. It awaits no
+   * backlog, so a halted task can serve it.
+   */
+  <T> void readAcknowledgedState(Task task, Supplier<T> read, Consumer<Optional<T>> callback) {
+    new StateRead<>(task, task.getReleasedEndBlockNumber(), read, callback).poll();
   }
 
   private void commitReads() {
@@ -107,11 +115,11 @@ public final class ReadBarrier implements AutoCloseable {
     private final long endBlockNumber;
     private final long deadlineNanos = loop.getNanoTime() + TIMEOUT.toNanos();
 
-    StateRead(Task task, Supplier<T> read, Consumer<Optional<T>> callback) {
+    StateRead(Task task, long endBlockNumber, Supplier<T> read, Consumer<Optional<T>> callback) {
       this.task = task;
       this.read = read;
       this.callback = callback;
-      endBlockNumber = task.getLoggedEndBlockNumber();
+      this.endBlockNumber = endBlockNumber;
     }
 
     void poll() {

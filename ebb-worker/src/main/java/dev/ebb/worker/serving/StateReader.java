@@ -27,7 +27,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.Function;
 
 /** Reads one key's state for an operator. */
 public final class StateReader {
@@ -86,10 +85,16 @@ public final class StateReader {
       callback.accept(describeFailure(stage, e));
       return;
     }
-    readTask(
-        query.task,
-        task -> readKeyState(query, task),
-        result -> callback.accept(result.orElse(new StateResult.Unavailable(query.task))));
+    Task task = table.getTask(query.task);
+    var unavailable = new StateResult.Unavailable(query.task);
+    if (task == null) {
+      callback.accept(unavailable);
+    } else {
+      barrier.readState(
+          task,
+          () -> readKeyState(query, task),
+          result -> callback.accept(result.orElse(unavailable)));
+    }
   }
 
   /**
@@ -99,18 +104,14 @@ public final class StateReader {
       TaskId taskId,
       List<RedriveHeader.Id> ids,
       Consumer<Optional<List<DeadLetterState>>> callback) {
-    readTask(
-        taskId,
-        task -> ids.stream().map(new DeadLetterStates(task.createStateView())::getState).toList(),
-        callback);
-  }
-
-  private <T> void readTask(TaskId taskId, Function<Task, T> read, Consumer<Optional<T>> callback) {
     Task task = table.getTask(taskId);
     if (task == null) {
       callback.accept(Optional.empty());
     } else {
-      barrier.readState(task, () -> read.apply(task), callback);
+      barrier.readAcknowledgedState(
+          task,
+          () -> ids.stream().map(new DeadLetterStates(task.createStateView())::getState).toList(),
+          callback);
     }
   }
 

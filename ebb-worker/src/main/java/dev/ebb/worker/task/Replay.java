@@ -228,9 +228,8 @@ public final class Replay {
     lifecycle.stop(
         "the replay of block "
             + block.number()
-            + " gave other outputs at stage '"
-            + chain.stages().get(divergentStage).name()
-            + "'; that stage or an earlier one is not deterministic",
+            + " gave other outputs "
+            + describeDivergence(chain, divergentStage),
         RecoveryOverride.DIVERGENCE,
         onAccepted);
   }
@@ -251,6 +250,13 @@ public final class Replay {
     }
   }
 
+  private static String describeDivergence(Chain chain, int checksumIndex) {
+    return checksumIndex < chain.stages().size()
+        ? "at stage '%s'; that stage or an earlier one is not deterministic"
+            .formatted(chain.stages().get(checksumIndex).name())
+        : "in the dead letters of removed stages or of failed replays";
+  }
+
   private LogRecord.@Nullable Checksums findChecksums(Block block) {
     return checksumsByBlock.isEmpty() ? null : checksumsByBlock.get(block.number());
   }
@@ -268,8 +274,9 @@ public final class Replay {
       Optional.ofNullable(onServing).ifPresent(Runnable::run);
       return;
     }
-    lifecycle.setPhase(Phase.AWAITING_CHECKPOINT);
-    positions.skipAhead();
-    outputs.skipAhead(task.chain());
+    if (outputs.trySkipAhead(task.chain(), this::advance)) {
+      lifecycle.setPhase(Phase.AWAITING_CHECKPOINT);
+      positions.skipAhead();
+    }
   }
 }

@@ -149,14 +149,25 @@ final class TaskOutputs implements ChainOutput {
     }
   }
 
-  /** Starts a {@link Discontinuity} in every channel and topic, used so far or not. */
-  void skipAhead(int chain) {
+  /**
+   * Starts a {@link Discontinuity} in every channel and topic, used so far or not. Returns false if
+   * that must wait for the store, and then runs {@code retry}.
+   */
+  boolean trySkipAhead(int chain, Runnable retry) {
     release(Long.MAX_VALUE);
-    outbox.skipAhead();
-    getPartition(Pipeline.DEAD_LETTER_TOPIC).skipAhead();
+    var skipped = new ArrayList<>(List.of(getPartition(Pipeline.DEAD_LETTER_TOPIC)));
     services.versions().getLayout().stages().stream()
         .filter(stage -> stage.chain() == chain && stage.kind() == Layout.Kind.OUTPUT_TOPIC)
-        .forEach(stage -> getPartition(stage.name()).skipAhead());
+        .forEach(stage -> skipped.add(getPartition(stage.name())));
+    try {
+      skipped.forEach(OutputPartition::loadRecordCounts);
+    } catch (StateUnavailableException _) {
+      state.getStore().whenReadsComplete(retry);
+      return false;
+    }
+    outbox.skipAhead();
+    skipped.forEach(partition -> partition.skipAhead(services.loop().getWallTimeMs()));
+    return true;
   }
 
   List<TaskSnapshot.OutputPosition> takeSnapshot() {

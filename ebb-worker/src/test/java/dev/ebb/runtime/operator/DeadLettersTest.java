@@ -97,14 +97,14 @@ class DeadLettersTest {
   }
 
   @Test
-  void keepsAnExcerptOfARecordThatCannotBeStored() {
+  void showsAnExcerptOfARecordThatExceedsADeadLetter() {
     expandBadWord(33 << 20);
 
     Message deadLetter = runUntilDeadLetter();
 
     assertThat(deadLetter.value().length()).isEqualTo(64 << 10);
     assertThat(getHeader(deadLetter, "omitted")).contains("value after 65536 bytes");
-    assertThat(RedriveHeader.find(deadLetter)).isEmpty();
+    assertThat(RedriveHeader.find(deadLetter)).isPresent();
   }
 
   @Test

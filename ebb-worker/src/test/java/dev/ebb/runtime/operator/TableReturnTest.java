@@ -46,7 +46,15 @@ class TableReturnTest {
   void startsEmptyWhenATableGetsItsEarlierName() {
     addRow(deployVersion("table", true), "stale");
     deployVersion("renamed", true);
+    assertThat(changes)
+        .map(Change::description)
+        .anyMatch(text -> text.contains("does not get back"));
+
     assertThat(readRows(deployVersion("table", true))).isEmpty();
+    assertThat(changes)
+        .filteredOn(change -> change.severity() == Change.Severity.LOSSY)
+        .map(Change::description)
+        .anyMatch(text -> text.startsWith("table 'table' is added again, and starts empty"));
   }
 
   @Test

@@ -12,6 +12,7 @@ import dev.ebb.cluster.metadata.ShardCounts;
 import dev.ebb.runtime.graph.Topology;
 import java.util.List;
 import java.util.TreeSet;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -41,29 +42,55 @@ class UnreplayableDeadLettersTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "An earlier release stored only the text of a timer's key",
-      withExceptions = AssertionError.class)
   void listsTimerOfEarlierReleaseAsReplayableOnlyIfItsKeyCanBeParsed() {
-    var pipeline = new Pipeline();
-    SingleTask.readWords(pipeline)
-        .keyBy(WordKey::new, KeyType.of(Codecs.ofRecord(WordKey.class), WordKey::toString))
-        .<String>process("count", (_, _) -> {}, Codecs.STRING)
-        .sinkTo("results", Format.TEXT::toMessage);
-    SingleTask task = createTask(pipeline);
-    Message deadLetter =
-        FailedTimer.create(new WordKey("word").toString(), 1)
-            .message()
-            .withHeader("stage", "count")
-            .withHeader("error", "")
-            .withHeader("stack", "");
+    assertThat(
+            isTimerReplayable(
+                WordKey::new, KeyType.of(Codecs.ofRecord(WordKey.class), WordKey::word)))
+        .isFalse();
+    assertThat(isTimerReplayable(String::length, KeyType.of(Codecs.INT, key -> "user-" + key)))
+        .isFalse();
+    assertThat(isTimerReplayable(String::length, KeyType.INT)).isTrue();
+    assertThat(isTimerReplayable(word -> word, KeyType.STRING)).isTrue();
+  }
 
-    if (RedriveHeader.find(deadLetter).isPresent()) {
-      task.executor.offerDeadLetters(List.of(deadLetter));
-    }
+  @Test
+  void firesNoTimerOfEarlierReleaseUnderItsKeysText() {
+    KeyType<String> keyType = KeyType.of(Codecs.STRING, key -> "user-" + key);
+    SingleTask task = createKeyedTask(word -> word, keyType);
+
+    task.executor.offerDeadLetters(List.of(createEarlierTimer(keyType.formatKey("word"))));
     task.runBlock(2);
 
-    assertThat(task.deadLetters).isEmpty();
+    assertThat(task.deadLetters).hasSize(1);
+  }
+
+  /** Also checks that the listing agrees with the replay. */
+  private static <K> boolean isTimerReplayable(Function<String, K> selector, KeyType<K> keyType) {
+    SingleTask task = createKeyedTask(selector, keyType);
+    Message deadLetter = createEarlierTimer(keyType.formatKey(selector.apply("word")));
+    task.executor.offerDeadLetters(List.of(deadLetter));
+    task.runBlock(2);
+    boolean isReplayable =
+        ReplayTargets.of(task.executor.getTopology().layout()).canReplay(deadLetter);
+    assertThat(task.deadLetters.isEmpty()).isEqualTo(isReplayable);
+    return isReplayable;
+  }
+
+  private static Message createEarlierTimer(String keyText) {
+    return FailedTimer.create(keyText, 1)
+        .message()
+        .withHeader("stage", "count")
+        .withHeader("error", "")
+        .withHeader("stack", "");
+  }
+
+  private static <K> SingleTask createKeyedTask(Function<String, K> selector, KeyType<K> keyType) {
+    var pipeline = new Pipeline();
+    SingleTask.readWords(pipeline)
+        .keyBy(selector, keyType)
+        .<String>process("count", (_, _) -> {}, Codecs.STRING)
+        .sinkTo("results", Format.TEXT::toMessage);
+    return createTask(pipeline);
   }
 
   private static SingleTask createTask(Pipeline pipeline) {
