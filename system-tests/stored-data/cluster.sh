@@ -20,7 +20,7 @@ start_cluster() {
   pipeline=(--pipeline="$2" --jar="$2.jar" "${@:3}")
   "$ebb" --version # This builds ebb.jar.
   "$java_home/bin/javac" -proc:none -d classes "$source_directory/$1.java" \
-    -classpath "$ebb_home/ebb-cli/target/ebb.jar"
+    -classpath "$ebb_home/ebb-cli/target/ebb.jar:classes"
   mkdir -p classes/META-INF/services
   echo "$1" >classes/META-INF/services/dev.ebb.api.PipelineDefinition
   "$java_home/bin/jar" --create --file "$2.jar" -C classes .
