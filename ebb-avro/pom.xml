@@ -45,6 +45,17 @@
               <stringType>String</stringType>
             </configuration>
           </execution>
+          <execution>
+            <id>default-strings</id>
+            <phase>generate-test-sources</phase>
+            <goals>
+              <goal>schema</goal>
+            </goals>
+            <configuration>
+              <enableDecimalLogicalType>true</enableDecimalLogicalType>
+              <testSourceDirectory>src/test/avro-default-strings</testSourceDirectory>
+            </configuration>
+          </execution>
         </executions>
       </plugin>
     </plugins>

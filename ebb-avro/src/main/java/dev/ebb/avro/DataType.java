@@ -1,5 +1,6 @@
 package dev.ebb.avro;
 
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -10,11 +11,13 @@ import org.apache.avro.Schema;
 import org.apache.avro.generic.GenericData;
 import org.apache.avro.generic.GenericDatumWriter;
 import org.apache.avro.generic.GenericRecord;
-import org.apache.avro.io.DatumReader;
+import org.apache.avro.generic.IndexedRecord;
 import org.apache.avro.io.DatumWriter;
+import org.apache.avro.io.Encoder;
 import org.apache.avro.specific.SpecificData;
 import org.apache.avro.specific.SpecificRecord;
 import org.apache.avro.util.ClassSecurityValidator;
+import org.jspecify.annotations.Nullable;
 
 /** A pipeline's own schema, and the objects that represent it. */
 record DataType<T>(Schema schema, GenericData model) {
@@ -32,9 +35,8 @@ record DataType<T>(Schema schema, GenericData model) {
     return new DataType<>(schema, GenericData.get());
   }
 
-  @SuppressWarnings("unchecked") // The model's methods have raw types.
-  DatumReader<T> createReader(Schema writerSchema) {
-    return model.createDatumReader(writerSchema, schema);
+  SchemaResolver.Reader createReader(Schema writerSchema) {
+    return new SchemaResolver(model).resolveSchemas(writerSchema, schema, "the value");
   }
 
   DatumWriter<T> createWriter() {
@@ -43,7 +45,44 @@ record DataType<T>(Schema schema, GenericData model) {
       protected Iterable<Map.Entry<Object, Object>> getMapEntries(Object map) {
         return sortEntries(super.getMapEntries(map));
       }
+
+      @Override
+      protected void writeRecord(Schema type, Object record, Encoder output) throws IOException {
+        checkRecord(type, (IndexedRecord) record);
+        super.writeRecord(type, record, output);
+      }
+
+      @Override
+      protected void writeEnum(Schema type, Object constant, Encoder output) throws IOException {
+        output.writeEnum(getEnumIndex(type, constant));
+      }
+
+      @Override
+      protected void writeString(Object value, Encoder output) throws IOException {
+        output.writeString(value instanceof CharSequence text ? text : value.toString());
+      }
+
+      @Override
+      protected int resolveUnion(Schema union, @Nullable Object value) {
+        return StringClasses.resolveUnion(model, union, value);
+      }
     };
+  }
+
+  /** Fields are read by position, so a record of another schema would be written as other data. */
+  static void checkRecord(Schema schema, IndexedRecord record) {
+    if (!record.getSchema().equals(schema)
+        && !new SchemaTranslator()
+            .translateSchema(record.getSchema())
+            .equals(new SchemaTranslator().translateSchema(schema))) {
+      throw new IllegalArgumentException(
+          "the record has another schema than this " + schema.getFullName());
+    }
+  }
+
+  /** A generated constant has a dollar sign after a symbol that is a reserved word. */
+  static int getEnumIndex(Schema schema, Object constant) {
+    return schema.getEnumOrdinal(constant.toString().replace("$", ""));
   }
 
   /** Gives equal maps equal bytes. */

@@ -13,6 +13,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.avro.Schema;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,6 +27,14 @@ public final class SchemaRegistry {
 
   /** The schema is incompatible with the subject's, or invalid. */
   private static final Set<Integer> REFUSALS = Set.of(409, 40901, 42201);
+
+  /** The user may not write, or the registry is read-only. */
+  private static final Set<Integer> DENIALS = Set.of(403, 40301, 42205);
+
+  private static final Set<Integer> REGISTRATION_ERRORS =
+      Stream.concat(REFUSALS.stream(), DENIALS.stream()).collect(Collectors.toUnmodifiableSet());
+
+  private static final Set<Integer> LOOKUP_ERRORS = Set.of(40401, SCHEMA_NOT_FOUND);
 
   private final RegistryClient client;
 
@@ -69,7 +79,16 @@ public final class SchemaRegistry {
     return new ExternalValue(client.url() + path + " " + schema) {
       @Override
       public Optional<Bytes> fetch() throws IOException {
-        JsonNode response = client.sendRequest(path, request, REFUSALS);
+        JsonNode response = client.sendRequest(path, request, REGISTRATION_ERRORS);
+        if (DENIALS.contains(response.path("error_code").asInt())) {
+          String denial = response.path("message").asText();
+          response = client.sendRequest(getSubjectPath(subject), request, LOOKUP_ERRORS);
+          if (response.has("error_code")) {
+            throw new IOException(
+                "subject '%s' at %s lacks the format's schema, and its registration is denied: %s"
+                    .formatted(subject, client.url(), denial));
+          }
+        }
         if (response.has("error_code")) {
           LOG.warn("The registry refuses a schema for subject '{}': {}", subject, response);
           return Optional.empty();
@@ -100,8 +119,11 @@ public final class SchemaRegistry {
   }
 
   private static String getVersionsPath(String subject) {
-    String encoded = URLEncoder.encode(subject, StandardCharsets.UTF_8).replace("+", "%20");
-    return "/subjects/" + encoded + "/versions";
+    return getSubjectPath(subject) + "/versions";
+  }
+
+  private static String getSubjectPath(String subject) {
+    return "/subjects/" + URLEncoder.encode(subject, StandardCharsets.UTF_8).replace("+", "%20");
   }
 
   private static URI parseUrl(String text) {

@@ -6,8 +6,6 @@ import dev.ebb.api.codec.Schema.Scalar;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import org.apache.avro.LogicalType;
-import org.apache.avro.LogicalTypes;
 
 /** Describes what {@link ValueWriter} writes for an Avro schema. */
 final class SchemaTranslator {
@@ -18,14 +16,8 @@ final class SchemaTranslator {
   /** A logical type becomes a field's name, so that a deploy notices a change of unit or scale. */
   Schema translateSchema(org.apache.avro.Schema avro) {
     Schema stored = translateEncoding(avro);
-    LogicalType logical = avro.getLogicalType();
-    if (logical == null) {
-      return stored;
-    }
-    String name =
-        logical.getName()
-            + (logical instanceof LogicalTypes.Decimal decimal ? "-" + decimal.getScale() : "");
-    return new Schema.RecordOf(name, List.of(new Member(name, stored)));
+    String name = avro.getLogicalType() == null ? null : TypeMatcher.findLogicalName(avro);
+    return name == null ? stored : new Schema.RecordOf(name, List.of(new Member(name, stored)));
   }
 
   private Schema translateEncoding(org.apache.avro.Schema avro) {

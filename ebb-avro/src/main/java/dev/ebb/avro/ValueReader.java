@@ -10,6 +10,7 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.apache.avro.Conversion;
 import org.apache.avro.Conversions;
 import org.apache.avro.LogicalType;
@@ -56,9 +57,10 @@ record ValueReader(GenericData model, Decoder input) {
     return Math.toIntExact(input.readVarLong());
   }
 
-  private CharSequence readString(Schema schema) {
-    return GenericData.StringType.String.name().equals(schema.getProp(GenericData.STRING_PROP))
-        ? Codecs.STRING.decode(input)
+  private Object readString(Schema schema) {
+    Function<String, Object> parser = StringClasses.findParser(model, schema);
+    return parser != null
+        ? parser.apply(Codecs.STRING.decode(input))
         : new Utf8(input.readBytes().toByteArray());
   }
 
@@ -92,7 +94,8 @@ record ValueReader(GenericData model, Decoder input) {
       if (addedIndexes.get(field.pos()) && field.hasDefaultValue()) {
         // The generic model applies no conversion, which could reject the placeholder.
         var _ = new ValueReader(GenericData.get(), input).readValue(field.schema());
-        record.put(field.pos(), model.deepCopy(field.schema(), model.getDefaultValue(field)));
+        var defaultValue = new Decoder(ValueWriter.encodeDefault(field));
+        record.put(field.pos(), new ValueReader(model, defaultValue).readValue(field.schema()));
       } else {
         record.put(field.pos(), readValue(field.schema()));
       }

@@ -19,9 +19,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes Avro's objects as {@link SchemaTranslator} describes them. */
 record ValueWriter(GenericData model, Encoder output) {
+  /** Avro's own copy of a default would lack the classes that the schema gives its strings. */
+  static Bytes encodeDefault(Schema.Field field) {
+    var writer = new ValueWriter(GenericData.get(), new Encoder());
+    writer.writeValue(field.schema(), writer.model.getDefaultValue(field));
+    return writer.output.asBytes();
+  }
+
   void writeValue(Schema schema, @Nullable Object value) {
     if (schema.isUnion()) {
-      int index = model.resolveUnion(schema, value);
+      int index = StringClasses.resolveUnion(model, schema, value);
       output.writeVarLong(index);
       writeValue(schema.getTypes().get(index), value);
     } else if (schema.getType() != Schema.Type.NULL) {
@@ -51,7 +58,7 @@ record ValueWriter(GenericData model, Encoder output) {
       case BYTES -> writeBuffer((ByteBuffer) value);
       case FIXED ->
           output.writeBytes(new Bytes(((GenericFixed) value).bytes(), 0, schema.getFixedSize()));
-      case ENUM -> output.writeVarLong(schema.getEnumOrdinal(value.toString()));
+      case ENUM -> output.writeVarLong(DataType.getEnumIndex(schema, value));
       case ARRAY -> {
         output.writeVarLong(((Collection<?>) value).size());
         ((Collection<?>) value).forEach(element -> writeValue(schema.getElementType(), element));
@@ -76,12 +83,8 @@ record ValueWriter(GenericData model, Encoder output) {
     }
   }
 
-  /** Fields are read by position, so a record of another schema would be stored as other data. */
   private void writeRecord(Schema schema, IndexedRecord record) {
-    if (!record.getSchema().equals(schema)) {
-      throw new IllegalArgumentException(
-          "the record has another schema than this " + schema.getFullName());
-    }
+    DataType.checkRecord(schema, record);
     ObjectHeaders.writeHeader(output);
     for (Schema.Field field : schema.getFields()) {
       writeValue(field.schema(), record.get(field.pos()));

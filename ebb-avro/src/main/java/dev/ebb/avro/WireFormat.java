@@ -8,13 +8,15 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.time.DateTimeException;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.avro.AvroRuntimeException;
 import org.apache.avro.NameValidator;
 import org.apache.avro.Schema;
+import org.apache.avro.SystemLimitException;
 import org.apache.avro.io.BinaryDecoder;
-import org.apache.avro.io.DatumReader;
 import org.apache.avro.io.DatumWriter;
 import org.apache.avro.io.DecoderFactory;
 import org.apache.avro.io.EncoderFactory;
@@ -23,14 +25,14 @@ import org.apache.avro.io.EncoderFactory;
 final class WireFormat<T> {
   private static final int HEADER_BYTES = 1 + Integer.BYTES;
 
-  private record Writer<T>(ExternalValue schema, DatumReader<T> reader) {}
+  private record Writer(ExternalValue schema, SchemaResolver.Reader reader) {}
 
   private final DataType<T> type;
   private final SchemaRegistry registry;
   private final String subject;
   private final ExternalValue ownId;
   private final DatumWriter<T> datumWriter;
-  private final Map<Integer, Writer<T>> writersById = new ConcurrentHashMap<>();
+  private final Map<Integer, Writer> writersById = new ConcurrentHashMap<>();
 
   WireFormat(DataType<T> type, SchemaRegistry registry, String subject) {
     this.type = type;
@@ -40,25 +42,29 @@ final class WireFormat<T> {
     datumWriter = type.createWriter();
   }
 
+  @SuppressWarnings("unchecked") // The model creates the type's objects.
   T readValue(Bytes value) {
     byte[] array = value.array();
     if (value.length() < HEADER_BYTES || array[value.offset()] != 0) {
       throw new DecodingException("the value does not start with a zero byte and a schema id");
     }
     int id = ByteBuffer.wrap(array).getInt(value.offset() + 1);
-    DatumReader<T> reader = getReader(id);
+    SchemaResolver.Reader reader = getReader(id);
     BinaryDecoder decoder =
         DecoderFactory.get()
             .binaryDecoder(
                 array, value.offset() + HEADER_BYTES, value.length() - HEADER_BYTES, null);
+    SystemLimitException.beginCollectionAllocationScope();
     try {
-      T record = reader.read(null, decoder);
+      var record = (T) Objects.requireNonNull(reader.readValue(decoder));
       if (!decoder.isEnd()) {
         throw new DecodingException("the value is longer than its schema " + id + " allows");
       }
       return record;
     } catch (IOException
         | AvroRuntimeException
+        | DateTimeException
+        | IllegalArgumentException
         | IndexOutOfBoundsException
         | UnsupportedOperationException failure) {
       // The JVM omits the message of an exception that it throws often, which a replay would show.
@@ -67,6 +73,8 @@ final class WireFormat<T> {
       throw new DecodingException(
           "cannot read a value of schema %d as %s: %s"
               .formatted(id, type.schema().getFullName(), reason));
+    } finally {
+      SystemLimitException.endCollectionAllocationScope();
     }
   }
 
@@ -91,8 +99,8 @@ final class WireFormat<T> {
   }
 
   /** Asks for a known schema too, since a replayed call may date from before its registration. */
-  private DatumReader<T> getReader(int id) {
-    Writer<T> known = writersById.get(id);
+  private SchemaResolver.Reader getReader(int id) {
+    Writer known = writersById.get(id);
     ExternalValue schema = known != null ? known.schema : registry.lookUpSchema(id);
     Bytes text =
         schema
@@ -101,7 +109,7 @@ final class WireFormat<T> {
     return known != null
         ? known.reader
         : writersById.computeIfAbsent(
-                id, _ -> new Writer<>(schema, type.createReader(parseSchemas(text))))
+                id, _ -> new Writer(schema, type.createReader(parseSchemas(text))))
             .reader;
   }
 

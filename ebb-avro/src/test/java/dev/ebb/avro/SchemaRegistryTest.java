@@ -27,6 +27,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** The responses follow the registry's API reference. No real registry has been tested. */
 class SchemaRegistryTest {
   private final Map<String, String> bodiesByUri = new ConcurrentHashMap<>();
+  private final Map<String, Integer> statusCodesByUri = new ConcurrentHashMap<>();
   private final HttpServer server =
       HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0, "/", this::answerRequest);
   private final SchemaRegistry registry =
@@ -99,6 +100,23 @@ class SchemaRegistryTest {
   }
 
   @Test
+  void findsRegisteredSchemaForUserWhoMayOnlyRead() {
+    statusCode = 403;
+    bodiesByUri.put(
+        "/subjects/orders-value/versions", "{\"error_code\": 40301, \"message\": \"no Write\"}");
+    bodiesByUri.put("/subjects/orders-value", "{\"error_code\": 40403}");
+    Format<Order> format = Avro.createFormat(Order.class, registry, "orders-value");
+    Order order = Order.newBuilder().setId("a").setQuantity(1).build();
+    assertThatThrownBy(() -> format.toMessage(order))
+        .hasCauseInstanceOf(IOException.class)
+        .hasMessageContaining("registration is denied: no Write");
+
+    bodiesByUri.put("/subjects/orders-value", "{\"id\": 9}");
+    statusCodesByUri.put("/subjects/orders-value", 200);
+    assertThat(format.toMessage(order).value().toByteArray()).startsWith(0, 0, 0, 0, 9);
+  }
+
+  @Test
   void refusesPasswordInUrl() {
     assertThatThrownBy(() -> SchemaRegistry.at("http://ada:secret@127.0.0.1"))
         .hasMessageContaining("withCredentialsFile")
@@ -108,8 +126,9 @@ class SchemaRegistryTest {
   private void answerRequest(HttpExchange exchange) throws IOException {
     try (exchange) {
       authorization = exchange.getRequestHeaders().getFirst("Authorization");
-      exchange.sendResponseHeaders(statusCode, 0);
-      String body = bodiesByUri.getOrDefault(exchange.getRequestURI().toString(), "");
+      String uri = exchange.getRequestURI().toString();
+      exchange.sendResponseHeaders(statusCodesByUri.getOrDefault(uri, statusCode), 0);
+      String body = bodiesByUri.getOrDefault(uri, "");
       exchange.getResponseBody().write(body.getBytes(StandardCharsets.UTF_8));
     }
   }

@@ -57,7 +57,7 @@ final class DynamicClasses {
   Optional<ClassHints.Adapter> findAdapter(Class<?> type) {
     return ClassFields.isJdkClass(type)
         ? ADAPTERS.stream().filter(adapter -> adapter.type().isAssignableFrom(type)).findFirst()
-        : hints.findAdapter(type);
+        : AvroStrings.findAdapter(type).or(() -> hints.findAdapter(type));
   }
 
   Class<?> loadClass(String name) {

@@ -40,6 +40,9 @@ public enum ReplayRules {
   /** The class of an untyped value may have a field that its methods update and its codec loses. */
   UNCHECKED_FIELD_UPDATES(Revision.V4),
 
+  /** A field cannot hold Avro's {@code Utf8}. */
+  REFUSED_AVRO_STRINGS(Revision.V4),
+
   // JSON
 
   /** JSON is read and written by Jackson's unmodified mapper. */
@@ -104,6 +107,9 @@ public enum ReplayRules {
   AMBIGUOUS_SUBTYPES(Revision.V4),
   /** A null stays null when its field becomes an {@code Optional}. */
   NULL_AS_NULL_OPTIONAL(Revision.V4),
+
+  /** An Avro union matches only another union, by the names of its branches. */
+  UNMATCHED_BRANCHES(Revision.V4),
 
   // Keyed state
 
@@ -217,6 +223,12 @@ public enum ReplayRules {
 
   /** A record that its codec refuses fails in its handoff, and not in the call that emits it. */
   UNCHECKED_EMITS(Revision.V3),
+
+  /** A record that its codec refuses fails in the join or asynchronous stage that stores it. */
+  UNCHECKED_STORED_INPUTS(Revision.V4),
+
+  /** A call that catches or wraps its wait for an external value is not repeated. */
+  CAUGHT_EXTERNAL_MISSES(Revision.V4),
 
   // Dead letters
 

@@ -11,18 +11,21 @@ import dev.ebb.runtime.graph.StageGraph;
 final class EmitCheck {
   private EmitCheck() {}
 
-  static boolean isRequired(StageGraph graph, Edge edge) {
-    return !edge.upstream().forwardsInput() && reachesEncoder(graph, edge);
+  /** {@code coversStores} includes the joins and asynchronous stages, which store their inputs. */
+  static boolean isRequired(StageGraph graph, Edge edge, boolean coversStores) {
+    return !edge.upstream().forwardsInput() && reachesEncoder(graph, edge, coversStores);
   }
 
-  private static boolean reachesEncoder(StageGraph graph, Edge edge) {
+  private static boolean reachesEncoder(StageGraph graph, Edge edge, boolean coversStores) {
     Stage target = edge.target();
     return graph.crossesTasks(edge)
         || target.operation() instanceof Stage.Combine
+        || (coversStores && (target.operation() instanceof Stage.AsyncMap || target.isJoin()))
         || (target.forwardsInput()
             && graph.getEdges().stream()
                 .anyMatch(
                     next ->
-                        next.upstream().index() == target.index() && reachesEncoder(graph, next)));
+                        next.upstream().index() == target.index()
+                            && reachesEncoder(graph, next, coversStores)));
   }
 }

@@ -39,7 +39,6 @@ final class OutputPort {
   private final List<Partitioner> routers = new ArrayList<>();
   private final ChainContext chain;
   private @Nullable DryRun dryRun;
-  private boolean needsEmitCheck;
 
   /** Null unless the current block checks the records. */
   private @Nullable DryRun emitCheck;
@@ -61,7 +60,6 @@ final class OutputPort {
 
   void addPartitioner(Partitioner partitioner) {
     routers.add(partitioner);
-    needsEmitCheck |= partitioner.needsEmitCheck();
   }
 
   /** Throws if {@code record} will need its codec, and that refuses it. See {@link EmitCheck}. */
@@ -72,6 +70,7 @@ final class OutputPort {
   }
 
   void beginBlock() {
+    boolean needsEmitCheck = routers.stream().anyMatch(Partitioner::needsEmitCheck);
     emitCheck = needsEmitCheck && !chain.follows(ReplayRules.UNCHECKED_EMITS) ? getDryRun() : null;
   }
 

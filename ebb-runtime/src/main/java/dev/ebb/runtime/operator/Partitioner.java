@@ -33,6 +33,7 @@ final class Partitioner implements CallSite {
   private final Codec<Object> codec;
   private final boolean mayUseFormat;
   private final boolean needsEmitCheck;
+  private final boolean neededEmitCheckInV4;
   private final int header;
   private final int targetChain;
   private final int shardCount;
@@ -54,7 +55,9 @@ final class Partitioner implements CallSite {
     mayUseFormat =
         KeyCodecs.mayUseFormat(codec)
             || (keyType != null && keySelector == null && KeyCodecs.mayUseFormat(keyType.codec()));
-    needsEmitCheck = EmitCheck.isRequired(chain.topology.graph(), edge);
+    needsEmitCheck = EmitCheck.isRequired(chain.topology.graph(), edge, /* coversStores= */ true);
+    neededEmitCheckInV4 =
+        EmitCheck.isRequired(chain.topology.graph(), edge, /* coversStores= */ false);
     header = HandoffHeader.ofRecord(chain.topology.getLinkIndex(edge));
     targetChain = chain.topology.graph().getChainIndex(edge.target());
     shardCount = chain.topology.getShardCount(targetChain);
@@ -75,7 +78,9 @@ final class Partitioner implements CallSite {
 
   /** See {@link EmitCheck}. */
   boolean needsEmitCheck() {
-    return needsEmitCheck;
+    return chain.follows(ReplayRules.UNCHECKED_STORED_INPUTS)
+        ? neededEmitCheckInV4
+        : needsEmitCheck;
   }
 
   /** Returns whether the edge starts in this task's chain, and does not only end there. */

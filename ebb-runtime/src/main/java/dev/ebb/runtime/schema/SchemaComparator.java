@@ -119,6 +119,10 @@ final class SchemaComparator {
   }
 
   private Converter compareDefinitions(Schema written, Schema expected, Location location) {
+    if (Branches.isAnonymousUnion(written) || Branches.isAnonymousUnion(expected)) {
+      return compareBranches(
+          new Branches(written, writtenRoot), new Branches(expected, expectedRoot), location);
+    }
     return switch (written) {
       case Scalar _, BuiltIn _, Opaque _ when written.equals(expected) -> Converter.ofIdentity();
       case Dynamic from when expected instanceof Dynamic to -> {
@@ -427,6 +431,29 @@ final class SchemaComparator {
       addReordering(expected);
     }
     return Converter.fromVariant(variants);
+  }
+
+  private Converter compareBranches(Branches written, Branches expected, Location location) {
+    int[] tags = written.matchTypes(expected);
+    if (Arrays.stream(tags).allMatch(tag -> tag < 0)) {
+      return addTypeChange(Severity.INCOMPATIBLE, written.schema(), expected.schema(), location);
+    }
+    if (Branches.isAnonymousUnion(written.schema()) != Branches.isAnonymousUnion(expected.schema())
+        || IntStream.range(0, tags.length).anyMatch(tag -> tags[tag] != tag)) {
+      addTypeChange(Severity.COMPATIBLE, written.schema(), expected.schema(), location);
+    }
+    var converters = new ArrayList<Converter>();
+    for (Schema type : written.listTypes()) {
+      int tag = tags[converters.size()];
+      converters.add(
+          tag < 0
+              ? addFailure(
+                  Severity.LOSSY,
+                  location.description + " can no longer be " + Schemas.describeBranch(type))
+              : expected.wrapConverter(
+                  tag, compareSchemas(type, expected.listTypes().get(tag), location)));
+    }
+    return written.selectConverter(converters);
   }
 
   private Converter compareMaps(MapOf written, MapOf expected, Location location) {

@@ -108,6 +108,8 @@ public final class Schemas {
   static String describeType(Schema schema) {
     return switch (schema) {
       case Scalar scalar -> scalar.name().toLowerCase(Locale.ROOT);
+      case UnionOf union when Branches.isAnonymousUnion(union) ->
+          union.listChildren().stream().map(Schemas::describeBranch).toList().toString();
       case RecordOf record -> removeQualifier(record.typeName());
       case UnionOf union -> removeQualifier(union.typeName());
       case Reference reference -> removeQualifier(reference.typeName());
@@ -125,6 +127,10 @@ public final class Schemas {
       case Document _ -> "a Format";
       case Opaque _ -> "a custom codec";
     };
+  }
+
+  static String describeBranch(Schema type) {
+    return type.equals(Branches.NULL) ? "null" : describeType(type);
   }
 
   public static String removeQualifier(String typeName) {

@@ -10,10 +10,12 @@ import dev.ebb.api.Pipeline;
 import dev.ebb.api.Stream;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
+import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.api.compat.Revision;
 import dev.ebb.api.state.ValueState;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -95,6 +97,38 @@ class EmitCheckTest {
     assertThat(task.deadLetters)
         .extracting(deadLetter -> getHeader(deadLetter, "stage"))
         .containsExactly("receive");
+  }
+
+  @Test
+  void failsTheCallBeforeAnAsynchronousStage() {
+    assertThat(findFailingStage(Revision.LATEST)).isEqualTo("wrap");
+  }
+
+  @Test
+  void failsTheAsynchronousStageInABlockOfAnEarlierRelease() {
+    assertThat(ReplayRules.UNCHECKED_STORED_INPUTS.isActiveIn(Revision.V4)).isTrue();
+    assertThat(findFailingStage(Revision.V4)).isEqualTo("call");
+  }
+
+  private static String findFailingStage(Revision revision) {
+    var pipeline = new Pipeline();
+    SingleTask.readWords(pipeline)
+        .keyBy(word -> word, KeyType.STRING)
+        .map("wrap", word -> new Envelope(word, LAMBDA), CODEC)
+        .mapAsync(
+            "call",
+            (envelope, _) -> CompletableFuture.completedFuture(envelope.word),
+            Duration.ofSeconds(1),
+            1,
+            Codecs.STRING)
+        .sinkTo("results", Format.TEXT::toMessage);
+    var task = new SingleTask(pipeline);
+    task.executor.setRevision(revision);
+
+    task.runWords(1, "bad");
+
+    assertThat(task.deadLetters).hasSize(1);
+    return getHeader(task.deadLetters.getFirst(), "stage");
   }
 
   private static Pipeline definePipeline(Path path, Object payload) {
