@@ -24,6 +24,7 @@ import dev.ebb.runtime.keyed.StateExpiry;
 import dev.ebb.runtime.keyed.TaskState;
 import dev.ebb.runtime.keyed.TaskValue;
 import dev.ebb.runtime.keyed.compat.StateUpgrade;
+import dev.ebb.state.StateUnavailableException;
 import dev.ebb.state.TaskStore;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -244,7 +245,14 @@ final class ChainContext {
           "a key selector or a combine cannot use a format that needs an external value; use it in"
               + " a map");
     }
-    return externalValues.findValue(value, timeMs);
+    try {
+      return externalValues.findValue(value, timeMs);
+    } catch (StateUnavailableException miss) {
+      if (!follows(ReplayRules.CAUGHT_EXTERNAL_MISSES)) {
+        operator.failCall(miss);
+      }
+      throw miss;
+    }
   }
 
   Edge getEdge(int id) {

@@ -35,6 +35,7 @@ final class EventTimeOperator extends Operator {
 
   private void process(Object record) {
     long timeMs = Math.max(0, timeSelector.applyAsLong(record));
+    chain.state.rethrowMiss();
     if (watermark != null
         && !chain.isSpeculative
         && (timeMs - chain.timeMs <= maxSkewMs || chain.follows(ReplayRules.UNLIMITED_SKEW))) {

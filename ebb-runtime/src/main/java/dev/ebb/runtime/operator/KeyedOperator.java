@@ -81,16 +81,6 @@ sealed class KeyedOperator extends Operator implements KeyedContext<Object, Obje
     return CallLoop.createKeyed(this, function);
   }
 
-  @Override
-  void runLoop(CallLoop loop, RecordBatch batch) {
-    chain.state.clearMiss();
-    try {
-      loop.runCalls(batch);
-    } finally {
-      chain.state.rethrowMiss();
-    }
-  }
-
   /** Precedes the function's call on a record. */
   final void selectKey(int keyIndex) {
     keys.select(keyIndex);

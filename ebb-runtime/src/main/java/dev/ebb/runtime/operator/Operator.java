@@ -74,6 +74,11 @@ abstract class Operator implements Context<Object>, CallSite {
     loop.runCalls(batch);
   }
 
+  /** Returns false if a call that has returned cannot be undone, and so must not run ahead. */
+  boolean canUndoCalls() {
+    return true;
+  }
+
   /** Reads what the stage must know before a new executor makes any call. */
   void loadState() {}
 
@@ -239,6 +244,12 @@ abstract class Operator implements Context<Object>, CallSite {
     return true;
   }
 
+  /** Has the current call undone when it ends, even if its function catches {@code miss}. */
+  final void failCall(StateUnavailableException miss) {
+    var _ = chain.state.recordMiss(miss);
+    runEndIndex = 0;
+  }
+
   final int getKeyIndex() {
     return keyIndex;
   }
@@ -387,14 +398,21 @@ abstract class Operator implements Context<Object>, CallSite {
       loop = createLoop();
     }
     runEndIndex = endIndex;
+    chain.state.clearMiss();
     try {
-      runLoop(loop, batch);
+      try {
+        runLoop(loop, batch);
+      } finally {
+        chain.state.rethrowMiss();
+      }
     } catch (StateUnavailableException e) {
       abortCall();
       if (chain.isSpeculative) {
         hasSpeculationMissed = true;
       } else {
-        if ((hasMissedInBatch || hasSpeculationMissed) && chain.topology.graph().mayReadAhead()) {
+        if ((hasMissedInBatch || hasSpeculationMissed)
+            && canUndoCalls()
+            && chain.topology.graph().mayReadAhead()) {
           startReads(batch, nextInputIndex);
         }
         hasMissedInBatch = true;

@@ -19,12 +19,15 @@ final class SinkOperator extends Operator {
     return CallLoop.create(this, (record, _) -> process(record));
   }
 
+  @Override
+  boolean canUndoCalls() {
+    return false;
+  }
+
   private void process(Object record) {
-    chain.sendMessage(
-        stage,
-        chain.findKey(getKeyIndex()),
-        SinkEncoding.formatRecord(formatter, record),
-        checksum);
+    Message message = SinkEncoding.formatRecord(formatter, record);
+    chain.state.rethrowMiss();
+    chain.sendMessage(stage, chain.findKey(getKeyIndex()), message, checksum);
     chain.output.storeFullChunks(); // The messages can be far larger than the inputs.
   }
 }

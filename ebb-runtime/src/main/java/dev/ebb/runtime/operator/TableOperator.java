@@ -57,6 +57,7 @@ final class TableOperator extends Operator {
 
   private void process(Object record) {
     TableUpdate update = function.createUpdate(chain.getKeys().get(getKeyIndex()), record);
+    chain.state.rethrowMiss();
     emit(update);
     if (chain.isSpeculative) {
       var _ = rows.get(update.key()); // Starts the reads of the update.
