@@ -22,6 +22,7 @@ import dev.ebb.api.codec.Schema.Scalar;
 import dev.ebb.api.codec.Schema.UnionOf;
 import dev.ebb.runtime.schema.Datum;
 import dev.ebb.runtime.schema.DatumReader;
+import dev.ebb.runtime.schema.LogicalTypes;
 import dev.ebb.runtime.schema.ResolvedSchema;
 import java.sql.Timestamp;
 import java.time.Instant;
@@ -33,6 +34,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TimeZone;
 import org.jspecify.annotations.Nullable;
@@ -75,7 +77,9 @@ record JsonRenderer(ResolvedSchema root, Set<Datum.Instance> renderedInstances) 
     return switch (schema) {
       case Hidden _ -> null;
       case Annotated _, Reference _ -> renderValue(root.resolvePart(schema), datum);
-      case RecordOf(_, List<Member> fields) -> renderFields(fields, datum.getParts());
+      case RecordOf record ->
+          renderAvroLeaf(record, datum)
+              .orElseGet(() -> renderFields(record.fields(), datum.getParts()));
       case UnionOf union -> renderVariant(union, (Datum.Variant) datum);
       case NullableOf(Schema value) ->
           datum.getParts().isEmpty() ? null : renderValue(value, datum.getParts().getFirst());
@@ -144,6 +148,35 @@ record JsonRenderer(ResolvedSchema root, Set<Datum.Instance> renderedInstances) 
     };
   }
 
+  /** An Avro codec describes a logical type, and a fixed one, as a record with one field. */
+  private static Optional<Object> renderAvroLeaf(RecordOf schema, Datum datum) {
+    if (isFixed(schema)) {
+      return Optional.of(renderBytes((Bytes) ((Datum.Leaf) datum.getParts().getFirst()).value()));
+    }
+    if (schema.fields().size() != 1
+        || !schema.fields().getFirst().name().equals(schema.typeName())) {
+      return Optional.empty();
+    }
+    Schema content = schema.fields().getFirst().schema();
+    Datum part = datum.getParts().getFirst();
+    if (!((isFixed(content) ? part.getParts().getFirst() : part)
+        instanceof Datum.Leaf(Object raw))) {
+      return Optional.empty();
+    }
+    return LogicalTypes.renderValue(
+        schema.typeName(),
+        raw instanceof Bytes bytes
+            ? content == Scalar.STRING ? bytes.decodeUtf8() : bytes.toByteArray()
+            : raw);
+  }
+
+  private static boolean isFixed(Schema schema) {
+    return schema instanceof RecordOf(_, List<Member> fields)
+        && fields.size() == 1
+        && fields.getFirst().schema() == Scalar.BYTES
+        && fields.getFirst().name().matches("fixed-\\d+");
+  }
+
   private Object renderFields(List<Member> fields, List<Datum> values) {
     var rendered = new LinkedHashMap<String, @Nullable Object>();
     for (int index = 0; index < fields.size(); index++) {
@@ -160,9 +193,13 @@ record JsonRenderer(ResolvedSchema root, Set<Datum.Instance> renderedInstances) 
         || (schema instanceof Annotated annotated && isHidden(annotated.value()));
   }
 
-  private Object renderVariant(UnionOf union, Datum.Variant datum) {
+  /** Of the branches of an Avro union, which has no name, only records need their type shown. */
+  private @Nullable Object renderVariant(UnionOf union, Datum.Variant datum) {
     Member variant = union.variants().get(datum.tag());
     Object value = renderValue(variant.schema(), datum.value());
+    if (union.typeName().isEmpty() && !(root.resolvePart(variant.schema()) instanceof ObjectOf)) {
+      return variant.name().equals("null") ? null : value;
+    }
     return Map.of().equals(value)
         ? variant.name()
         : Collections.singletonMap(variant.name(), value);

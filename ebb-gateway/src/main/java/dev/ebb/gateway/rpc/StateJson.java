@@ -16,6 +16,7 @@ import tools.jackson.databind.JavaType;
 import tools.jackson.databind.PropertyName;
 import tools.jackson.databind.SerializationConfig;
 import tools.jackson.databind.SerializationContext;
+import tools.jackson.databind.ValueSerializer;
 import tools.jackson.databind.cfg.MapperConfig;
 import tools.jackson.databind.introspect.AnnotatedClass;
 import tools.jackson.databind.introspect.BeanPropertyDefinition;
@@ -43,6 +44,12 @@ final class StateJson extends ValueSerializerModifier {
 
   static String formatStates(Map<String, @Nullable Object> states) {
     return MAPPER.writeValueAsString(states);
+  }
+
+  @Override
+  public ValueSerializer<?> modifySerializer(
+      SerializationConfig config, BeanDescription.Supplier bean, ValueSerializer<?> standard) {
+    return AvroSerializer.canSerialize(bean.getBeanClass()) ? new AvroSerializer() : standard;
   }
 
   @Override
