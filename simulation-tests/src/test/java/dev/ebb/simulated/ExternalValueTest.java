@@ -7,6 +7,8 @@ import dev.ebb.api.Pipeline;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.external.ExternalValue;
+import dev.ebb.cluster.Incarnation;
+import dev.ebb.cluster.TaskId;
 import dev.ebb.simulated.cluster.ClusterConfig;
 import dev.ebb.simulated.cluster.SimulatedCluster;
 import dev.ebb.simulated.cluster.SimulatedNode;
@@ -17,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongPredicate;
 import org.junit.jupiter.api.Test;
 
 class ExternalValueTest {
@@ -30,6 +33,7 @@ class ExternalValueTest {
 
   private final Simulation simulation = new Simulation(1);
   private Service service = Service.LACKS_VALUE;
+  private LongPredicate selectsNumber = _ -> true;
   private final SimulatedCluster cluster =
       new SimulatedCluster(simulation, CONFIG, createPipeline());
   private final NumberClient client = new NumberClient(cluster);
@@ -64,6 +68,24 @@ class ExternalValueTest {
     simulation.runFor(Duration.ofSeconds(5));
     assertExactOutputs();
     assertThat(client.listReceived(Pipeline.DEAD_LETTER_TOPIC, 0)).isEmpty();
+  }
+
+  @Test
+  void failsOverWithoutTheStoreToAWorkerThatHasNotReadTheValue() {
+    service = Service.HAS_VALUE;
+    selectsNumber = number -> number % CONFIG.partitionCount() == 0;
+    simulation.runFor(Duration.ofSeconds(15));
+    simulation.getObjectStore().setAvailable(false);
+
+    Incarnation owner = cluster.readMetadata().getOwnerships().getRecord(new TaskId(0, 0)).owner();
+    new Faults(cluster).crashNode(cluster.getNode(owner.node()), Faults.UNTIL_REPAIRED);
+    long nextNumber = client.getNextNumber();
+    simulation.runFor(Duration.ofSeconds(15));
+
+    assertThat(client.listReceived("results", nextNumber)).anyMatch(selectsNumber::test);
+    simulation.getObjectStore().setAvailable(true);
+    simulation.runFor(Duration.ofSeconds(15));
+    assertExactOutputs();
   }
 
   @Test
@@ -110,9 +132,12 @@ class ExternalValueTest {
         .readFrom("numbers")
         .map(
             "parse",
-            message ->
-                NumberClient.toNumber(message)
-                    + (usesService ? value.get().orElseThrow().length() : 0),
+            message -> {
+              long number = NumberClient.toNumber(message);
+              return usesService && selectsNumber.test(number)
+                  ? number + value.get().orElseThrow().length()
+                  : number;
+            },
             Codecs.LONG)
         .keyBy(number -> number % 7, KeyType.LONG)
         .map("forward", number -> number, Codecs.LONG)

@@ -7,14 +7,22 @@ import dev.ebb.cluster.io.ObjectStore;
 import dev.ebb.runtime.operator.ExternalValueSource;
 import dev.ebb.state.StateUnavailableException;
 import dev.ebb.worker.external.ExternalValueStore.Entry;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** The external values that a worker has read. Its tasks share one request per key. */
 public final class ExternalValueCache implements ExternalValueSource {
+  /** A decision that never changes, and so may be copied to other workers. */
+  public record KnownValue(String key, long absentUntilMs, Bytes value) {}
+
   /** Malformed records can name any number of absent values. */
   private static final int MAX_ENTRY_COUNT = 10_000;
 
@@ -22,6 +30,8 @@ public final class ExternalValueCache implements ExternalValueSource {
   private final ExternalValueStore store;
   private final Map<String, Entry> entriesByKey = new ConcurrentHashMap<>();
   private final Map<String, CompletableFuture<Entry>> loadsByKey = new HashMap<>();
+  private final Set<String> knownKeys = new HashSet<>();
+  private final List<KnownValue> knownValues = new ArrayList<>();
 
   /** Unless {@code mayFetch}, it calls no service, and a value that is not stored is absent. */
   public ExternalValueCache(EventLoop loop, ObjectStore objects, boolean mayFetch) {
@@ -31,6 +41,19 @@ public final class ExternalValueCache implements ExternalValueSource {
 
   public TaskExternalValues createTaskView() {
     return new TaskExternalValues(loop, this);
+  }
+
+  /** Returns a view of the values that exist, which only grows at its end. Use it on the loop. */
+  public List<KnownValue> getKnownValues() {
+    return Collections.unmodifiableList(knownValues);
+  }
+
+  /** Takes a value that this worker or another one has read from the store. */
+  public void addKnownValue(KnownValue known) {
+    if (knownKeys.add(known.key)) {
+      knownValues.add(known);
+      entriesByKey.put(known.key, new Entry(known.absentUntilMs, known.value));
+    }
   }
 
   /** Starts no load, which suits speculative calls. Any thread may call it. */
@@ -60,12 +83,20 @@ public final class ExternalValueCache implements ExternalValueSource {
               if (entriesByKey.size() >= MAX_ENTRY_COUNT) {
                 entriesByKey.values().removeIf(each -> each.value() == null);
               }
-              entriesByKey.put(value.getKey(), entry);
+              entriesByKey.merge(
+                  value.getKey(), entry, (old, loaded) -> old.value() != null ? old : loaded);
               return entry;
             });
     loadsByKey.put(value.getKey(), load);
     loop.whenComplete(
-        load, _ -> loadsByKey.remove(value.getKey()), _ -> loadsByKey.remove(value.getKey()));
+        load,
+        entry -> {
+          loadsByKey.remove(value.getKey());
+          if (entry.value() != null) {
+            addKnownValue(new KnownValue(value.getKey(), entry.absentUntilMs(), entry.value()));
+          }
+        },
+        _ -> loadsByKey.remove(value.getKey()));
     return load;
   }
 }

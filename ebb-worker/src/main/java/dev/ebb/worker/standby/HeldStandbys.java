@@ -93,6 +93,8 @@ final class HeldStandbys implements Receiver<StandbyMessage>, Standby.Holder {
     if (standby == null) {
       if (message instanceof StandbyMessage.Open open) {
         openStandby(connection, open);
+      } else if (message instanceof StandbyMessage.ExternalValue external) {
+        worker.taskServices().externalValues().addKnownValue(external.value());
       }
       return;
     }

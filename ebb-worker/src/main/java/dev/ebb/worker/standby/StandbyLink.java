@@ -1,10 +1,13 @@
 package dev.ebb.worker.standby;
 
+import dev.ebb.api.compat.FeatureLevel;
+import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.io.Connection;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.Receiver;
 import dev.ebb.cluster.metadata.Member;
+import dev.ebb.worker.external.ExternalValueCache.KnownValue;
 import dev.ebb.worker.ownership.WorkerServices;
 import dev.ebb.worker.task.ScanPacer;
 import java.time.Duration;
@@ -27,6 +30,7 @@ final class StandbyLink implements Receiver<StandbyMessage> {
   private static final long CUT_EXECUTION_NANOS = Duration.ofMillis(300).toNanos();
 
   private static final int MAX_CUTS_PER_TICK = 24;
+  private static final Revision EXTERNAL_VALUES_LEVEL = Revision.V5;
 
   private final Incarnation holder;
   private final Connection<StandbyMessage> connection;
@@ -34,12 +38,15 @@ final class StandbyLink implements Receiver<StandbyMessage> {
   private final Set<StandbyFeed> busyFeeds = new LinkedHashSet<>();
   private final ArrayDeque<StandbyFeed> feedsToCut = new ArrayDeque<>();
   private final ScanPacer scans = new ScanPacer();
+  private final List<KnownValue> knownValues;
+  private int sentValueCount;
   private long streamCount;
   private long cutNanos;
   private long uncutExecutionNanos;
 
   StandbyLink(WorkerServices worker, Member holder) {
     this.holder = holder.getIncarnation();
+    knownValues = worker.taskServices().externalValues().getKnownValues();
     EventLoop loop = worker.loop();
     cutNanos = loop.getNanoTime() - loop.getRandom().nextLong(MAX_CUT_INTERVAL_NANOS);
     connection =
@@ -77,6 +84,10 @@ final class StandbyLink implements Receiver<StandbyMessage> {
 
   /** The feeds cut together, so that their deltas leave in one burst, but stall no wave. */
   void tick(long nowNanos) {
+    if (sentValueCount < knownValues.size()
+        && !FeatureLevel.getActive().isBefore(EXTERNAL_VALUES_LEVEL)) {
+      send(new StandbyMessage.ExternalValue(knownValues.get(sentValueCount++)));
+    }
     if (scans.tryStartScan(feeds.size())) {
       for (StandbyFeed feed : feeds.values()) {
         uncutExecutionNanos += feed.takeExecutionNanos();

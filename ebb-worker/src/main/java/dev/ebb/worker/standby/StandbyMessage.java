@@ -5,6 +5,7 @@ import dev.ebb.cluster.Address;
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.control.Route;
 import dev.ebb.cluster.io.Protocol;
+import dev.ebb.worker.external.ExternalValueCache.KnownValue;
 import dev.ebb.worker.ownership.Checkpoint;
 import dev.ebb.worker.ownership.Cut;
 import dev.ebb.worker.task.BlockSample;
@@ -85,4 +86,15 @@ sealed interface StandbyMessage {
 
   /** Ends the stream and the standby. Either side may send it. */
   record Close(long stream, String reason) implements StandbyMessage {}
+
+  /**
+   * Spares a promoted task the object store. It serves all streams, and exists from feature level 5
+   * on.
+   */
+  record ExternalValue(KnownValue value) implements StandbyMessage {
+    @Override
+    public long stream() {
+      return -1;
+    }
+  }
 }
