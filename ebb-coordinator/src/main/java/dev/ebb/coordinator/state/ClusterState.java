@@ -38,6 +38,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The cluster's metadata. The same commands in the same order give the same state. */
 public final class ClusterState {
+  private static final int RECOVERY_ORIGIN_LEVEL = Revision.V5.getNumber();
+
   private static final VersionedCodec<Snapshot> SNAPSHOT_CODEC =
       new VersionedCodec<>(
           "coordinator snapshot",
@@ -366,7 +368,7 @@ public final class ClusterState {
     recovery.beginRecovery(
         version,
         install.timeMs(),
-        featureLevel < Revision.V5.getNumber()
+        featureLevel < RECOVERY_ORIGIN_LEVEL
             ? null
             : new RecoveryProgress.Origin(
                 membership.getMembers().stream().map(Member::descriptor).toList(), hadOldRaftLog));
