@@ -25,3 +25,15 @@ A query polls and never commits. An explicit end would have needed a call in eac
 
 Admitting a fixed number of recoveries can deadlock: a replaying task waits for room in its outbox, and so for the recovery of its target. Therefore only the records of runnable tasks count.
 A blocked task still holds one read of its own records, and that is not bounded per worker.
+
+## Cost
+
+`DataPathBenchmark` ran alternately before and after, on four CPUs of a busy machine. These are the means of each run's last three reports. An event allocates about 1,440 bytes in both.
+
+| Round | Before, ns per event | After |
+| --- | --- | --- |
+| 1 | 2,122 | 2,144 |
+| 2 | 2,526 | 2,428 |
+| 3 | 2,496 | 2,421 |
+
+The difference is within the noise. Cold reads, recoveries and values of over 4 KiB, whose buffers each batch now allocates again, were not timed.

@@ -5,7 +5,7 @@
 **Cause.** With thousands of tasks each reads nearly the whole log, since small records share parts. Four things then grew with the count of recoveries:
 
 - A prefetch was charged to its budget only once it had arrived, so all recoveries started one.
-- A decoded block kept its whole shared part reachable.
+- A producer's batch in a decoded block kept its whole shared part reachable.
 - Nothing bounded the decoded blocks that waited for their replay.
 - `LogReader` kept its last future, and so its last 512 KiB.
 

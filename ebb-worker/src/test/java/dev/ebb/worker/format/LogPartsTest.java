@@ -38,14 +38,16 @@ class LogPartsTest {
 
   @Test
   void decodedRecordDoesNotRetainItsSharedPart() {
-    List<TaskId> tasks = IntStream.range(0, 8).mapToObj(shard -> new TaskId(1, shard)).toList();
-    tasks.forEach(task -> logParts.addRecord(task, createRecord(task)));
+    List<TaskId> tasks = IntStream.range(0, 8).mapToObj(shard -> new TaskId(0, shard)).toList();
+    var batch = new ProducerBatch(1, 0, 0, 1, 0, Bytes.wrap(new byte[1000]));
+    var block = new Block(0, 0, List.of(new Input.Produced(batch, 0)));
+    tasks.forEach(task -> logParts.addRecord(task, new LogRecord(List.of(block), List.of())));
     List<Bytes> payloads = logParts.takeParts().stream().map(LogPart::payload).toList();
 
     LogRecord record = LogParts.decodeRecords(tasks.getFirst(), payloads).getFirst();
 
     Bytes payload = record.blocks().getFirst().inputs().getFirst().payload();
-    assertThat(payload.array().length).isLessThan(2 * (int) record.getSizeBytes());
+    assertThat(payload.array().length).isLessThan(2 * payload.length());
   }
 
   @Test
