@@ -14,7 +14,7 @@
 **Test.** `SendTimeTrackerTest.followsBacklogOfProducerThatCatchesUpSlowly`, which was expected to fail.
 
 **Cost.** A blocked producer that had no backlog, such as a load generator that sleeps between sends, looks like the slowest one. The join then keeps records longer by up to the blocked time, for a hundred times that time.
-A parsed batch in the log has its record count, and a producer's clock four more numbers.
+Windows on the same topic pass an idle partition that much later. A parsed batch in the log has its record count, and a producer's clock four more numbers.
 
 **What has no fix.** A producer that sends one small request at a time, and falls behind with every answer on time. A live feed at the rate of those requests sends the same bytes at the same times, for as long as one likes.
 The first needs a retention without bound, and the second a bounded one, so any rule is wrong for one of them. Only the producer knows of its backlog.

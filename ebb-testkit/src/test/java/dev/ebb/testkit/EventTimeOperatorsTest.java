@@ -28,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What {@link EventTimeModelTest} does not cover: processing time, failures and bad arguments. */
 class EventTimeOperatorsTest {
@@ -151,15 +152,7 @@ class EventTimeOperatorsTest {
 
   @Test
   void endsPeriodOfDeduplicationWhileInputIsUnconfirmed() {
-    var cluster =
-        new ManualCluster(
-            1,
-            pipeline ->
-                sinkTexts(
-                    readTopic(pipeline, "in")
-                        .startNewChain()
-                        .deduplicate(Duration.ofSeconds(1))
-                        .keepFirst("unique")));
+    ManualCluster cluster = createDeduplication();
     cluster.sendTexts(SOURCE, List.of("a 1 x"));
     cluster.pausedTasks.add(SOURCE);
     cluster.advanceTime(10_000);
@@ -168,6 +161,24 @@ class EventTimeOperatorsTest {
     cluster.runUntilIdle();
 
     assertThat(cluster.getTexts("out")).containsExactly("a 1 x", "a 2 x");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Ids expire by the task's time, which goes on while a duplicate waits",
+      withExceptions = AssertionError.class)
+  void dropsDuplicateThatWaitedForPausedTask() {
+    ManualCluster cluster = createDeduplication();
+    cluster.sendTexts(SOURCE, List.of("a 1 x"));
+    cluster.advanceTime(500);
+    cluster.pausedTasks.add(new TaskId(1, 0));
+    cluster.sendTexts(SOURCE, List.of("a 2 x"));
+    cluster.advanceTime(10_000);
+
+    cluster.pausedTasks.clear();
+    cluster.runUntilIdle();
+
+    assertThat(cluster.getTexts("out")).containsExactly("a 1 x");
   }
 
   @Test
@@ -365,5 +376,16 @@ class EventTimeOperatorsTest {
 
   private static void sinkTexts(KeyedStream<String, ?> results) {
     results.sinkTo("out", result -> Format.TEXT.toMessage(result.toString()));
+  }
+
+  private static ManualCluster createDeduplication() {
+    return new ManualCluster(
+        1,
+        pipeline ->
+            sinkTexts(
+                readTopic(pipeline, "in")
+                    .startNewChain()
+                    .deduplicate(Duration.ofSeconds(1))
+                    .keepFirst("unique")));
   }
 }
