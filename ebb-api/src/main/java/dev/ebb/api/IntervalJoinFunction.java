@@ -19,6 +19,11 @@ record IntervalJoinFunction<K, L, R>(
     TimeBuffer<R> rights)
     implements EventTimeFunction<K, Either, Pair<L, @Nullable R>> {
   @Override
+  public boolean storesInputs() {
+    return true;
+  }
+
+  @Override
   public void process(Either either, KeyedContext<K, Pair<L, @Nullable R>> context) {
     if (either.isLeft()) {
       processLeft(Stage.eraseType(either.record()), context);

@@ -52,6 +52,11 @@ public record Stage(
       return false;
     }
 
+    /** See {@link Stage#storesInputs}. */
+    default boolean storesInputs() {
+      return false;
+    }
+
     /** See {@link Stage#delaysOutputs}. */
     default boolean delaysOutputs() {
       return true;
@@ -156,6 +161,15 @@ public record Stage(
       return provider.describeTiming();
     }
     return usesEventTime() ? "event time" : "task time";
+  }
+
+  /** Returns whether this stage encodes its inputs with their streams' codecs, to keep them. */
+  public boolean storesInputs() {
+    return operation instanceof AsyncMap
+        || isJoin()
+        || (operation instanceof KeyedProcess(Object function)
+            && function instanceof TimingProvider provider
+            && provider.storesInputs());
   }
 
   /** See {@link TimingProvider#rejectsByRecordTime}. */

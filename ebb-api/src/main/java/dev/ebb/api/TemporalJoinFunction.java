@@ -25,6 +25,11 @@ record TemporalJoinFunction<K, L, R>(
   private static final long DELETION_RETENTION_MS = Duration.ofDays(1).toMillis();
 
   @Override
+  public boolean storesInputs() {
+    return true;
+  }
+
+  @Override
   public void process(Either either, KeyedContext<K, Pair<L, @Nullable R>> context) {
     if (either.isLeft()) {
       addRecord(Stage.eraseType(either.record()), context);

@@ -148,6 +148,11 @@ final class CheckedStages {
     }
 
     @Override
+    public boolean storesInputs() {
+      return stage.storesInputs();
+    }
+
+    @Override
     public boolean delaysOutputs() {
       return stage.delaysOutputs();
     }

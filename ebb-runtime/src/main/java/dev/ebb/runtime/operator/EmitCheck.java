@@ -20,7 +20,7 @@ final class EmitCheck {
     Stage target = edge.target();
     return graph.crossesTasks(edge)
         || target.operation() instanceof Stage.Combine
-        || (coversStores && (target.operation() instanceof Stage.AsyncMap || target.isJoin()))
+        || (coversStores && target.storesInputs())
         || (target.forwardsInput()
             && graph.getEdges().stream()
                 .anyMatch(

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ebb.api.Format;
 import dev.ebb.api.KeyType;
+import dev.ebb.api.KeyedStream;
 import dev.ebb.api.Message;
 import dev.ebb.api.Pipeline;
 import dev.ebb.api.Stream;
@@ -34,6 +35,12 @@ class EmitCheckTest {
     FILTER,
     EVENT_TIME,
     COMBINE
+  }
+
+  private enum JoinKind {
+    TASK_TIME,
+    INTERVAL,
+    TEMPORAL
   }
 
   @ParameterizedTest
@@ -108,6 +115,42 @@ class EmitCheckTest {
   void failsTheAsynchronousStageInABlockOfAnEarlierRelease() {
     assertThat(ReplayRules.UNCHECKED_STORED_INPUTS.isActiveIn(Revision.V4)).isTrue();
     assertThat(findFailingStage(Revision.V4)).isEqualTo("call");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void failsTheCallBeforeAJoin(JoinKind kind) {
+    var pipeline = new Pipeline();
+    // Both sides start after the keyBy, so no handoff precedes the join.
+    KeyedStream<String, String> words =
+        SingleTask.readWords(pipeline)
+            .trackEventTime("time", _ -> 0, Duration.ZERO, Duration.ofSeconds(1))
+            .keyBy(word -> word, KeyType.STRING)
+            .map("copy", word -> word, Codecs.STRING);
+    KeyedStream<String, Envelope> envelopes =
+        words.map("wrap", word -> new Envelope(word, LAMBDA), CODEC);
+    Duration within = Duration.ofSeconds(1);
+    Stream<String> pairs =
+        switch (kind) {
+          case TASK_TIME -> envelopes.join("pair", words, within, (_, word) -> word, Codecs.STRING);
+          case INTERVAL ->
+              envelopes
+                  .intervalJoin(words, _ -> 0, _ -> 0)
+                  .between(Duration.ZERO, within)
+                  .innerJoin("pair", (_, word) -> word, Codecs.STRING);
+          case TEMPORAL ->
+              envelopes
+                  .temporalJoin(words, _ -> 0, _ -> 0)
+                  .innerJoin("pair", (_, word) -> word, Codecs.STRING);
+        };
+    pairs.sinkTo("results", Format.TEXT::toMessage);
+    var task = new SingleTask(pipeline);
+
+    task.runWords(1, "bad");
+
+    assertThat(task.deadLetters)
+        .extracting(deadLetter -> getHeader(deadLetter, "stage"))
+        .containsExactly("wrap");
   }
 
   private static String findFailingStage(Revision revision) {
