@@ -45,6 +45,46 @@ class AsyncCallTest extends RestoreFixture {
             assertThat(keys).hasSize(number % 7 == 3 ? 2 : 1).containsOnly(keys.getFirst()));
   }
 
+  /** The first stage's capacity keeps most numbers between the tasks at the cut. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 5})
+  void repeatsIdempotencyKeysOfRecordsInFlight(int shardCount) throws Exception {
+    var pipeline = new Pipeline();
+    readNumbers(pipeline)
+        .keyBy(number -> number, KeyType.LONG)
+        .<Long>process(
+            "split",
+            (number, context) -> {
+              context.emit(2 * number);
+              context.emit(2 * number + 1);
+            },
+            Codecs.LONG)
+        .keyBy(number -> number % 7, KeyType.LONG)
+        .mapAsync("call", this::startCall, Duration.ofHours(1), 2, Codecs.LONG)
+        .map("negate", number -> ~number, Codecs.LONG)
+        .keyBy(number -> number % 5, KeyType.LONG)
+        .mapAsync("next-call", this::startCall, Duration.ofHours(1), 100, Codecs.LONG)
+        .sinkTo("results", NumberClient::toMessage);
+    isAnswered = _ -> false;
+    startCluster(pipeline);
+    for (long first = 0; first < 50; first += 10) {
+      sendNumbers(0, LongStream.range(first, first + 10));
+      cluster.getSimulation().runFor(Duration.ofSeconds(1));
+    }
+    writeBackup();
+    isAnswered = _ -> true;
+    pendingAnswers.forEach(Runnable::run);
+    cluster.getSimulation().runFor(Duration.ofSeconds(20));
+
+    restoreCluster(shardCount, Duration.ofMinutes(1));
+    cluster.getSimulation().runFor(Duration.ofSeconds(20));
+
+    assertThat(idempotencyKeysByNumber.values())
+        .hasSize(200)
+        .allSatisfy(keys -> assertThat(keys).hasSize(2).containsOnly(keys.getFirst()))
+        .doesNotHaveDuplicates();
+  }
+
   /** Each number is its own key. Whichever old shard has the older call, its partner must stay. */
   @ParameterizedTest
   @ValueSource(longs = {0, 1, 2, 3})

@@ -223,6 +223,8 @@ public enum ReplayRules {
 
   /** A record that its codec refuses fails in its handoff, and not in the call that emits it. */
   UNCHECKED_EMITS(Revision.V3),
+  /** A handoff lacks its record's origin, so an idempotency key names the block that admits it. */
+  HANDOFFS_WITHOUT_ORIGIN(Revision.V4),
 
   /** A record that its codec refuses fails in the join or asynchronous stage that stores it. */
   UNCHECKED_STORED_INPUTS(Revision.V4),

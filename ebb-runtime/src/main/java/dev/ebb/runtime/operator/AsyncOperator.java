@@ -6,6 +6,7 @@ import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.SelfDescribingCodec;
+import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.runtime.graph.Edge;
 import dev.ebb.runtime.operator.CallResults.Result;
 import dev.ebb.runtime.operator.HeldRecords.PendingCall;
@@ -141,7 +142,7 @@ final class AsyncOperator extends Operator implements CallQueue {
               edge.id(),
               reached.confirmedTimeMs());
       requests.activateQueue();
-      requests.addRecord(message, reached.timeMs(), call);
+      requests.addRecord(message, reached.timeMs(), call, findInputOrigin(batch, index));
     }
     return true;
   }
@@ -223,6 +224,7 @@ final class AsyncOperator extends Operator implements CallQueue {
       beginCall(
           chain.getKeys().add(Objects.requireNonNull(completion.key)),
           DeadLetterReplayer.getPosition(getCall(completion.entry).id()));
+      setCallOrigin(findResultOrigin(completion.entry));
       try {
         emit(Objects.requireNonNull(completion.output, "the decoded result is null"));
       } catch (Exception | AssertionError e) {
@@ -238,21 +240,39 @@ final class AsyncOperator extends Operator implements CallQueue {
 
   private CompletionStage<Object> startCall(HeldRecords.Entry entry) throws Exception {
     Object record = chain.topology.callInForm(() -> decodeRecord(entry));
-    RedriveHeader.Id id = getCall(entry).id();
-    String idempotencyKey =
-        stage.name()
-            + "-"
-            + id.timeMs()
-            + "-"
-            + id.shard()
-            + "-"
-            + id.blockNumber()
-            + "-"
-            + id.index();
     try (var _ = chain.topology.enterClassLoader()) {
       return Objects.requireNonNull(
-          operation.function().startCall(record, idempotencyKey), "the function returned null");
+          operation.function().startCall(record, formatIdempotencyKey(entry)),
+          "the function returned null");
     }
+  }
+
+  /** A record without an origin was made in the block that has stored it. */
+  private String formatIdempotencyKey(HeldRecords.Entry entry) {
+    RecordOrigin origin = entry.origin();
+    if (origin != null) {
+      return stage.name() + "-" + origin.formatHex();
+    }
+    RedriveHeader.Id id = getCall(entry).id();
+    return stage.name()
+        + "-"
+        + id.timeMs()
+        + "-"
+        + id.shard()
+        + "-"
+        + id.blockNumber()
+        + "-"
+        + id.index();
+  }
+
+  /** Returns the origin of the call's result, for a later asynchronous stage. */
+  private @Nullable RecordOrigin findResultOrigin(HeldRecords.Entry entry) {
+    if (entry.origin() != null || chain.follows(ReplayRules.HANDOFFS_WITHOUT_ORIGIN)) {
+      return entry.origin();
+    }
+    RedriveHeader.Id id = getCall(entry).id();
+    return RecordOrigin.ofBlock(chain.task.chain(), id.shard(), id.blockNumber(), id.timeMs())
+        .deriveChild(id.index());
   }
 
   private Message encodeRecord(Edge edge, Object record) {

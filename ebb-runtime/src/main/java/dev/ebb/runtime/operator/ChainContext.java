@@ -75,6 +75,8 @@ final class ChainContext {
   /** Receives each key that a selector returns, with the selector's edge. */
   @Nullable BiConsumer<Edge, Object> keyObserver;
 
+  final OriginPaths originPaths;
+
   final BoundedOutput output;
 
   /** Null in a cluster that this release has created, and in a speculative run. */
@@ -115,6 +117,7 @@ final class ChainContext {
     this.task = task;
     this.isSpeculative = isSpeculative;
     this.topology = topology;
+    originPaths = new OriginPaths(topology.graph());
     this.state = state;
     scratch = state.getBuffers().createEncoder();
     this.output = new BoundedOutput(state, output, topology.getVersion());

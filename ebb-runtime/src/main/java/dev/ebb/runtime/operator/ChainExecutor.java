@@ -386,9 +386,18 @@ public final class ChainExecutor {
   }
 
   /** Offers a record that another task's {@link ChainOutput#appendHandoff} received. */
-  public void offerHandoff(Bytes encoded, int senderVersion) {
-    decoder.reset(encoded.array(), encoded.offset(), encoded.length());
+  public void offerHandoff(Bytes handoff, int senderVersion) {
+    decoder.reset(handoff.array(), handoff.offset(), handoff.length());
     long header = decoder.readVarLong();
+    Bytes encoded = handoff;
+    RecordOrigin origin = null;
+    if (HandoffHeader.hasOrigin(header)) {
+      Bytes body = decoder.readRaw(decoder.getRemaining() - RecordOrigin.SIZE_BYTES);
+      origin = RecordOrigin.decode(decoder);
+      decoder.reset(body.array(), body.offset(), body.length());
+      encoded =
+          new Bytes(handoff.array(), handoff.offset(), handoff.length() - RecordOrigin.SIZE_BYTES);
+    }
     int linkIndex = (int) HandoffHeader.getLinkIndex(header);
     HandoffReader reader = readersByLink[linkIndex];
     lastReader = reader;
@@ -413,7 +422,8 @@ public final class ChainExecutor {
             encoded.offset() + encoded.length() - decoder.getRemaining(),
             decoder.getRemaining(),
             senderVersion,
-            position);
+            position,
+            origin);
       }
     } catch (Exception | AssertionError e) {
       if (HandoffHeader.isWatermark(header) || !reader.tryRejectRecord(senderVersion, e)) {

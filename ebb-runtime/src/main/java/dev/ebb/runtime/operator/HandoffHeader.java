@@ -3,12 +3,22 @@ package dev.ebb.runtime.operator;
 /** The number at the start of each handoff. It names a link, and says what follows. */
 public final class HandoffHeader {
   private static final int DEAD_LETTER_FLAG = 1 << 20;
-  private static final int FLAGS = DEAD_LETTER_FLAG;
+  private static final int ORIGIN_FLAG = 1 << 19;
+  private static final int FLAGS = DEAD_LETTER_FLAG | ORIGIN_FLAG;
 
   private HandoffHeader() {}
 
   static int ofRecord(int linkIndex) {
     return 2 * linkIndex;
+  }
+
+  /** Returns the {@code header} of a record that its {@link RecordOrigin} follows. */
+  static int addOrigin(int header) {
+    return header | ORIGIN_FLAG;
+  }
+
+  static boolean hasOrigin(long header) {
+    return (header & ORIGIN_FLAG) != 0;
   }
 
   /** Precedes a dead letter that a task passes to another of the link's target chain. */

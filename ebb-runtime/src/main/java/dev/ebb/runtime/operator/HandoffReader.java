@@ -37,6 +37,7 @@ final class HandoffReader implements CallSite {
   private int offset;
   private int length;
   private long position;
+  private @Nullable RecordOrigin origin;
 
   HandoffReader(
       ChainContext chain, Edge edge, Operator target, Partitioner partitioner, int linkIndex) {
@@ -82,13 +83,19 @@ final class HandoffReader implements CallSite {
 
   @SuppressWarnings("ReferenceEquality")
   void readRecord(
-      byte[] source, int sourceOffset, int sourceLength, int senderVersion, long recordPosition) {
+      byte[] source,
+      int sourceOffset,
+      int sourceLength,
+      int senderVersion,
+      long recordPosition,
+      @Nullable RecordOrigin recordOrigin) {
     if (array != source) {
       array = source; // The store costs a write barrier.
     }
     offset = sourceOffset;
     length = sourceLength;
     position = recordPosition;
+    origin = recordOrigin;
     chain.guard.enterSite(this);
     try {
       decodeRecord(senderVersion);
@@ -207,7 +214,12 @@ final class HandoffReader implements CallSite {
     }
     target
         .getInputs()
-        .add(record, key == null ? BatchKeys.NO_KEY : chain.getKeys().add(key), position, edge);
+        .add(
+            record,
+            key == null ? BatchKeys.NO_KEY : chain.getKeys().add(key),
+            position,
+            edge,
+            origin);
   }
 
   private Object decodeKey(Codec<Object> keyCodec, int senderVersion) {
@@ -235,9 +247,9 @@ final class HandoffReader implements CallSite {
               .<@Nullable Object>callInForm(
                   senderVersion, () -> findSenderKey(record, senderVersion));
       if (senderKey == null || !chain.ownsKey(Objects.requireNonNull(keyType), senderKey)) {
-        partitioner.routeRecord(record, BatchKeys.NO_KEY, position);
+        partitioner.routeRecord(record, BatchKeys.NO_KEY, position, origin);
       } else {
-        target.getInputs().add(record, chain.getKeys().add(senderKey), position, edge);
+        target.getInputs().add(record, chain.getKeys().add(senderKey), position, edge, origin);
       }
     } catch (Exception | AssertionError e) {
       target.rejectInput(edge, null, record, e);

@@ -95,7 +95,8 @@ public final class HeldRecordResharder {
         entry.watermarkMs(),
         entry.message(),
         new PendingCall(
-            call.id(), call.key(), call.keyHash(), call.version(), call.edgeId(), timeMs));
+            call.id(), call.key(), call.keyHash(), call.version(), call.edgeId(), timeMs),
+        entry.origin());
   }
 
   /** A record with an unreadable key becomes a dead letter in any shard. */

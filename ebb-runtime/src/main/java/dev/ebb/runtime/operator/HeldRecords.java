@@ -20,8 +20,12 @@ import org.jspecify.annotations.Nullable;
 public final class HeldRecords {
   private static final String TABLE_PREFIX = "held-records/";
 
-  /** {@code watermarkMs} is the stage's watermark at the record's arrival. */
-  record Entry(long watermarkMs, byte[] message, @Nullable PendingCall call) {
+  /**
+   * {@code watermarkMs} is the stage's watermark at the record's arrival. Only a call has an
+   * origin.
+   */
+  record Entry(
+      long watermarkMs, byte[] message, @Nullable PendingCall call, @Nullable RecordOrigin origin) {
     /** Returns the record as a replayable dead letter. */
     Message decodeMessage() {
       Message stored = Message.CODEC.fromByteArray(message);
@@ -62,6 +66,9 @@ public final class HeldRecords {
           if (entry.call != null) {
             CALL_CODEC.encode(entry.call, encoder);
           }
+          if (entry.origin != null) {
+            entry.origin.encode(encoder);
+          }
         }
 
         @Override
@@ -69,7 +76,8 @@ public final class HeldRecords {
           return new Entry(
               Codecs.LONG.decode(decoder),
               Codecs.BYTE_ARRAY.decode(decoder),
-              decoder.getRemaining() == 0 ? null : CALL_CODEC.decode(decoder));
+              decoder.getRemaining() == 0 ? null : CALL_CODEC.decode(decoder),
+              decoder.getRemaining() == 0 ? null : RecordOrigin.decode(decoder));
         }
       };
   static final Codec<Bounds> BOUNDS_CODEC = Codecs.ofRecord(Bounds.class);
@@ -143,12 +151,16 @@ public final class HeldRecords {
   }
 
   void addRecord(Message replayable, long watermarkMs) {
-    addRecord(replayable, watermarkMs, null);
+    addRecord(replayable, watermarkMs, null, null);
   }
 
-  void addRecord(Message replayable, long watermarkMs, @Nullable PendingCall call) {
+  void addRecord(
+      Message replayable,
+      long watermarkMs,
+      @Nullable PendingCall call,
+      @Nullable RecordOrigin origin) {
     Bounds old = Objects.requireNonNull(bounds);
-    var entry = new Entry(watermarkMs, Message.CODEC.toByteArray(replayable), call);
+    var entry = new Entry(watermarkMs, Message.CODEC.toByteArray(replayable), call, origin);
     selectEntry(state, tableName, old.endIndex).put(ENTRY_CODEC, entry);
     commitBounds(new Bounds(old.firstIndex, old.endIndex + 1));
     if (old.firstIndex == old.endIndex) {

@@ -37,6 +37,7 @@ abstract class Operator implements Context<Object>, CallSite {
   /** Null unless this stage or a later one uses event time, or is a join. */
   @Nullable StageWatermark watermark;
 
+  private final boolean emitsOrigins;
   private @Nullable RecordBatch inputs;
   private int inputCapacity;
   private @Nullable CallLoop loop;
@@ -46,6 +47,7 @@ abstract class Operator implements Context<Object>, CallSite {
   private int uncheckedCallCount;
   private int keyIndex = BatchKeys.NO_KEY;
   private long callPosition;
+  private @Nullable RecordOrigin callOrigin;
   private int callOutputCount;
   private long callNumber;
   private long failureCount;
@@ -64,6 +66,7 @@ abstract class Operator implements Context<Object>, CallSite {
     this.chain = chain;
     this.stage = stage;
     outputs = new StageOutputs(chain);
+    emitsOrigins = chain.originPaths.emitsOrigins(stage);
   }
 
   /** Returns the loop over the stage's function, which may throw anything. */
@@ -230,6 +233,9 @@ abstract class Operator implements Context<Object>, CallSite {
   final int beginInputCall(RecordBatch batch) {
     int index = nextInputIndex;
     beginCall(batch.getKeyIndex(index), batch.getPositionOnEdge(index));
+    if (emitsOrigins) {
+      callOrigin = findInputOrigin(batch, index);
+    }
     chain.checkCall(this);
     return index;
   }
@@ -259,6 +265,22 @@ abstract class Operator implements Context<Object>, CallSite {
     keyIndex = newKeyIndex;
     callPosition = position;
     callOutputCount = 0;
+    setCallOrigin(null);
+  }
+
+  /** Sets the origin from which those of the current call's outputs derive. */
+  final void setCallOrigin(@Nullable RecordOrigin origin) {
+    if (emitsOrigins) {
+      callOrigin = origin;
+    }
+  }
+
+  /** Distinguishes the copies of a record that reach the stage on several inputs. */
+  final @Nullable RecordOrigin findInputOrigin(RecordBatch batch, int index) {
+    RecordOrigin origin = batch.findOrigin(index);
+    return origin == null || chain.isSpeculative
+        ? null
+        : origin.deriveChild(chain.getEdge(batch.getEdgeId(index)).inputIndex());
   }
 
   /** Returns the position from which those of the current call's outputs derive. */
@@ -389,7 +411,22 @@ abstract class Operator implements Context<Object>, CallSite {
   private void addOutput(OutputPort port, Object record) {
     long position = RecordPositions.derivePosition(callPosition, callOutputCount);
     outputs.addRecord(port, record, keyIndex, position, callNumber);
+    if (callOrigin != null && port.hasReaders()) {
+      setOutputOrigin(port, record, callOrigin.deriveChild(callOutputCount));
+    }
     callOutputCount++;
+  }
+
+  /**
+   * A restored cluster can give a keyed stage its inputs in another order. If the stage then emits
+   * another record, a service must not take that for a repeat.
+   */
+  private void setOutputOrigin(OutputPort port, Object record, RecordOrigin origin) {
+    if (stage.operation() instanceof Stage.KeyedProcess) {
+      port.encodeNormalized(record).map(origin::deriveFromContent).ifPresent(port::setLastOrigin);
+    } else {
+      port.setLastOrigin(origin);
+    }
   }
 
   /** Makes calls up to {@code endIndex} at most. The last one, which may have failed, is open. */

@@ -4,6 +4,7 @@ import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.DryRun;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.api.codec.Schema;
+import dev.ebb.api.codec.SinkEncoding;
 import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.runtime.keyed.BatchKeys;
 import dev.ebb.runtime.packing.BatchPacker;
@@ -12,6 +13,7 @@ import dev.ebb.runtime.schema.Schemas;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +48,10 @@ final class OutputPort {
   private Object[] records = NO_RECORDS;
   private int[] keyIndexes = {};
   private long[] positions = {};
+
+  /** Those of the first records, or null while none has one. */
+  private @Nullable List<@Nullable RecordOrigin> origins;
+
   private int size;
   private int previousSize;
   private int nextSampleIndex = FIRST_SAMPLE_INDEX;
@@ -91,6 +97,31 @@ final class OutputPort {
     return callRecordCount;
   }
 
+  /** Sets the origin of the record that was added last. */
+  void setLastOrigin(RecordOrigin origin) {
+    if (origins == null) {
+      origins = new ArrayList<>();
+    }
+    while (origins.size() < size - 1) {
+      origins.add(null);
+    }
+    origins.add(origin);
+  }
+
+  /** Returns the form of {@code record} that a replay repeats, or nothing if it has none. */
+  Optional<Encoder> encodeNormalized(Object record) {
+    return UserCode.tryCall(
+        () -> {
+          Encoder encoded = chain.beginRecord();
+          SinkEncoding.runStep(() -> routers.getFirst().getCodec().encode(record, encoded));
+          return encoded;
+        });
+  }
+
+  boolean hasReaders() {
+    return !routers.isEmpty();
+  }
+
   int size() {
     return size;
   }
@@ -131,6 +162,7 @@ final class OutputPort {
   }
 
   void discardBatch() {
+    origins = null;
     records = NO_RECORDS;
     size = 0;
     nextSampleIndex = FIRST_SAMPLE_INDEX;
@@ -142,6 +174,9 @@ final class OutputPort {
   void undoCall(long callNumber) {
     if (callNumber == lastCallNumber) {
       size = sizeBeforeLastCall;
+      if (origins != null && origins.size() > size) {
+        origins.subList(size, origins.size()).clear();
+      }
     }
   }
 
@@ -187,6 +222,9 @@ final class OutputPort {
       return;
     }
     var batch = new RecordBatch(records, keyIndexes, positions, size);
+    for (int index = 0; origins != null && index < origins.size(); index++) {
+      batch.setOrigin(index, origins.get(index));
+    }
     previousSize = size;
     discardBatch();
     for (int index = 0; index < routers.size(); index++) {

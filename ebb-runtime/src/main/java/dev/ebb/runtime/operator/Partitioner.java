@@ -34,6 +34,7 @@ final class Partitioner implements CallSite {
   private final boolean mayUseFormat;
   private final boolean needsEmitCheck;
   private final boolean neededEmitCheckInV4;
+  private final boolean carriesOrigins;
   private final int header;
   private final int targetChain;
   private final int shardCount;
@@ -58,6 +59,7 @@ final class Partitioner implements CallSite {
     needsEmitCheck = EmitCheck.isRequired(chain.topology.graph(), edge, /* coversStores= */ true);
     neededEmitCheckInV4 =
         EmitCheck.isRequired(chain.topology.graph(), edge, /* coversStores= */ false);
+    carriesOrigins = chain.originPaths.carriesOrigins(edge);
     header = HandoffHeader.ofRecord(chain.topology.getLinkIndex(edge));
     targetChain = chain.topology.graph().getChainIndex(edge.target());
     shardCount = chain.topology.getShardCount(targetChain);
@@ -123,6 +125,7 @@ final class Partitioner implements CallSite {
     chain.guard.enterSite(this);
     currentBatch = batch;
     if (keyLoop == null
+        || sendsOrigins()
         || legacyKeyCheck != null
         || chain.keyObserver != null
         || chain.guard.hasSkips()) {
@@ -216,9 +219,10 @@ final class Partitioner implements CallSite {
     try {
       chain.checkCall(this);
       if (targetShard == KeyLoop.NO_SHARD) {
-        routeRecord(record, batch.getKeyIndex(index), batch.getPosition(index));
+        routeRecord(
+            record, batch.getKeyIndex(index), batch.getPosition(index), batch.findOrigin(index));
       } else {
-        sendHandoff(null, record, targetShard, targetShard + 1);
+        sendHandoff(null, record, null, targetShard, targetShard + 1);
       }
     } catch (Exception | AssertionError e) {
       Object inheritedKey = keySelector == null ? chain.findKey(batch.getKeyIndex(index)) : null;
@@ -229,9 +233,9 @@ final class Partitioner implements CallSite {
   }
 
   /** Routes one record within the caller's call, which must handle any failure. */
-  void routeRecord(Object record, int keyIndex, long position) {
+  void routeRecord(Object record, int keyIndex, long position, @Nullable RecordOrigin origin) {
     if (keyType == null) {
-      routeUnkeyedRecord(record);
+      routeUnkeyedRecord(record, origin);
       return;
     }
     Object key = keySelector == null ? chain.findKey(keyIndex) : keySelector.apply(record);
@@ -242,22 +246,27 @@ final class Partitioner implements CallSite {
     }
     int shard = chain.shardSelector.selectShard(keyType, key, shardCount);
     if (localTarget != null && shard == chain.task.shard()) {
-      localTarget.getInputs().add(record, chain.getKeys().add(key), position, edge);
+      localTarget.getInputs().add(record, chain.getKeys().add(key), position, edge, origin);
     } else {
-      sendHandoff(keySelector == null ? key : null, record, shard, shard + 1);
+      sendHandoff(keySelector == null ? key : null, record, origin, shard, shard + 1);
     }
   }
 
-  private void routeUnkeyedRecord(Object record) {
+  private void routeUnkeyedRecord(Object record, @Nullable RecordOrigin origin) {
     if (edge.isBroadcast()) {
-      sendHandoff(null, record, 0, shardCount);
+      sendHandoff(null, record, null, 0, shardCount);
     } else {
       int shard = chain.task.shard() % shardCount;
-      sendHandoff(null, record, shard, shard + 1);
+      sendHandoff(null, record, origin, shard, shard + 1);
     }
   }
 
-  private void sendHandoff(@Nullable Object sentKey, Object record, int firstShard, int endShard) {
+  private void sendHandoff(
+      @Nullable Object sentKey,
+      Object record,
+      @Nullable RecordOrigin origin,
+      int firstShard,
+      int endShard) {
     boolean mayNormalize = mayUseFormat && !chain.follows(ReplayRules.HASH_ORDER_CHECKSUMS);
     long hashTableCount = mayNormalize ? UnorderedContainer.HASHED.getWriteCount() : 0;
     Encoder handoff = chain.beginRecord();
@@ -266,6 +275,10 @@ final class Partitioner implements CallSite {
         mayNormalize && UnorderedContainer.HASHED.getWriteCount() != hashTableCount
             ? encodeNormalizedHandoff(sentKey, record)
             : handoff;
+    if (sendsOrigins()) {
+      checkedForm =
+          appendOrigin(handoff, origin == null ? createOrigin(checkedForm) : origin, checkedForm);
+    }
     for (int shard = firstShard; shard < endShard; shard++) {
       chain.sendHandoff(targetChain, shard, checksum, checkedForm);
       if (mayNormalize) {
@@ -275,6 +288,28 @@ final class Partitioner implements CallSite {
         checksum.update(handoff.getSize());
       }
     }
+  }
+
+  private boolean sendsOrigins() {
+    return carriesOrigins && !chain.follows(ReplayRules.HANDOFFS_WITHOUT_ORIGIN);
+  }
+
+  /** A resharding can shift the numbers of a block's calls, so the record's content counts too. */
+  private RecordOrigin createOrigin(Encoder content) {
+    CallSite site = Objects.requireNonNull(chain.guard.getSite());
+    return RecordOrigin.ofBlock(
+            chain.task.chain(), chain.task.shard(), chain.blockNumber, chain.timeMs)
+        .deriveChild(site.getSiteId())
+        .deriveChild(site.getCallNumber())
+        .deriveFromContent(content);
+  }
+
+  /** Returns {@code checkedForm} without the origin: the target logs whichever one it gets. */
+  private static Encoder appendOrigin(Encoder handoff, RecordOrigin origin, Encoder checkedForm) {
+    var copy = new Encoder();
+    copy.writeRaw(checkedForm.getArray(), 0, checkedForm.getSize());
+    origin.encode(handoff);
+    return copy;
   }
 
   /**
@@ -288,7 +323,7 @@ final class Partitioner implements CallSite {
   }
 
   private void encodeHandoff(@Nullable Object sentKey, Object record, Encoder handoff) {
-    handoff.writeVarLong(header);
+    handoff.writeVarLong(sendsOrigins() ? HandoffHeader.addOrigin(header) : header);
     if (sentKey != null) {
       Objects.requireNonNull(keyType).codec().encode(sentKey, handoff);
     }

@@ -18,6 +18,9 @@ final class RecordBatch {
   /** Null while all records have {@link #commonEdgeId}. */
   private int @Nullable [] edgeIds;
 
+  /** Null while no record has one. It may end before the batch. */
+  private @Nullable RecordOrigin @Nullable [] origins;
+
   private int size;
 
   RecordBatch(int capacity) {
@@ -42,8 +45,16 @@ final class RecordBatch {
     }
   }
 
+  void add(Object record, int keyIndex, long position, Edge edge, @Nullable RecordOrigin origin) {
+    add(record, keyIndex, position, edge);
+    setOrigin(size - 1, origin);
+  }
+
   void addAll(RecordBatch outputs, Edge edge) {
     reserve(outputs.size);
+    for (int index = 0; outputs.origins != null && index < outputs.size; index++) {
+      setOrigin(size + index, outputs.findOrigin(index));
+    }
     System.arraycopy(outputs.records, 0, records, size, outputs.size);
     System.arraycopy(outputs.keyIndexes, 0, keyIndexes, size, outputs.size);
     System.arraycopy(outputs.positions, 0, positions, size, outputs.size);
@@ -78,6 +89,21 @@ final class RecordBatch {
   /** Distinguishes the copies of a record that reach one stage on several edges. */
   long getPositionOnEdge(int index) {
     return RecordPositions.derivePosition(positions[index], getEdgeId(index));
+  }
+
+  @Nullable RecordOrigin findOrigin(int index) {
+    return origins == null || index >= origins.length ? null : origins[index];
+  }
+
+  void setOrigin(int index, @Nullable RecordOrigin origin) {
+    if (origin != null) {
+      if (origins == null) {
+        origins = new RecordOrigin[records.length];
+      } else if (index >= origins.length) {
+        origins = Arrays.copyOf(origins, records.length);
+      }
+      origins[index] = origin;
+    }
   }
 
   int getEdgeId(int index) {

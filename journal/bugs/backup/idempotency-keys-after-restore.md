@@ -1,0 +1,11 @@
+# A restore repeated outside calls with other idempotency keys
+
+**Found by** an independent test of the operator's tools. A backup was taken while records waited before a `mapAsync` stage. The service got 399 to 475 of 600 orders under two keys.
+
+**Cause.** The key named the block that admitted the record. A slice in flight at the cut gets another block in the restored cluster.
+
+**Fix.** From level 5 on, a record on its way to such a stage has a [`RecordOrigin`](../../decisions/record-origins.md), which is its key.
+
+**Test.** `AsyncCallTest` and `IdempotencyKeyTest`.
+
+**Cost.** COST
