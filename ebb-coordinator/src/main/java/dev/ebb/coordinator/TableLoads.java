@@ -2,15 +2,18 @@ package dev.ebb.coordinator;
 
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.control.ControlMessage;
+import dev.ebb.cluster.control.RowRequest;
 import dev.ebb.cluster.control.TaskReport;
 import dev.ebb.cluster.control.WorkerReport;
 import dev.ebb.cluster.metadata.Deployment;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class TableLoads {
   private final Map<TaskId, List<String>> tablesByTask = new HashMap<>();
+  private final Map<TaskId, List<RowRequest>> requestsByTask = new TreeMap<>();
 
   /** Only these can feed a table from a connector. */
   private final Set<TaskId> unreportedSourceTasks = new HashSet<>();
@@ -37,12 +41,14 @@ final class TableLoads {
       List<String> tables = task.progress().loadingTables();
       if (task.phase() == TaskReport.Phase.RUNNING && tables != null) {
         tablesByTask.compute(task.task(), (_, _) -> tables.isEmpty() ? null : tables);
+        List<RowRequest> requests = task.progress().rowRequests();
+        requestsByTask.compute(task.task(), (_, _) -> requests.isEmpty() ? null : requests);
         unreportedSourceTasks.remove(task.task());
       } else if (task.phase() == TaskReport.Phase.STOPPED) {
         unreportedSourceTasks.remove(task.task());
       }
     }
-    var current = new ControlMessage.LoadingTables(listTables());
+    var current = new ControlMessage.LoadingTables(listTables(), listLatestRequests());
     if (!unreportedSourceTasks.isEmpty() || current.equals(announcement)) {
       return Optional.empty();
     }
@@ -57,6 +63,20 @@ final class TableLoads {
                 "lookups wait until table '%s' is loaded; if its connector has stopped, restart it, or run 'ebb sources retire'"
                     .formatted(name))
         .toList();
+  }
+
+  /** A load for the latest request to a chain serves all of its tasks. */
+  private List<RowRequest> listLatestRequests() {
+    var latest = new LinkedHashMap<RowRequest, RowRequest>();
+    requestsByTask.values().stream()
+        .flatMap(List::stream)
+        .forEach(
+            request ->
+                latest.merge(
+                    new RowRequest(request.table(), request.chain(), 0),
+                    request,
+                    (first, second) -> first.timeMs() < second.timeMs() ? second : first));
+    return List.copyOf(latest.values());
   }
 
   private List<String> listTables() {

@@ -131,7 +131,8 @@ class ProgressSummaryTest {
 
   private void addTask(
       TaskId task, List<TaskProgress.Source> sources, TaskProgress.StageWatermark watermark) {
-    var progress = new TaskProgress(sources, List.of(watermark), List.of(), List.of(), List.of());
+    var progress =
+        new TaskProgress(sources, List.of(watermark), List.of(), List.of(), List.of(), List.of());
     summary.addTask(
         new TaskReport(
             task,

@@ -263,7 +263,8 @@ public final class Worker implements AutoCloseable {
             uptime::getUptimeMs,
             this::addReadyChannel,
             this::requestFlush,
-            control::mayBeLoadingTable);
+            control::mayBeLoadingTable,
+            control::listRowRequests);
     return new WorkerServices(
         taskServices,
         network,

@@ -11,18 +11,24 @@ import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.cluster.control.Counters;
 import dev.ebb.cluster.io.Cancellable;
+import dev.ebb.coordinator.OperatorRequest;
 import dev.ebb.runtime.eventtime.SourceReport;
+import dev.ebb.simulated.cluster.ClusterConfig;
+import dev.ebb.simulated.cluster.SimulatedCluster;
 import dev.ebb.simulated.cluster.SimulatedNode;
 import dev.ebb.simulation.Machine;
+import dev.ebb.simulation.Simulation;
 import dev.ebb.worker.topic.ProduceResult;
 import dev.ebb.worker.topic.ProducerBatch;
 import dev.ebb.worker.topic.SourceBatch;
 import dev.ebb.worker.topic.TopicService;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -82,6 +88,52 @@ class TableLoadTest extends RestoreFixture {
                 .map(key -> key == 7 ? -key : key)
                 .boxed()
                 .toList());
+  }
+
+  /** The store's outage keeps the load out of every checkpoint. */
+  @Test
+  void addedLookUpFindsAllRowsAfterAnAcceptedLoss() throws IOException {
+    var config =
+        new ClusterConfig(
+            1,
+            false,
+            3,
+            SHARD_COUNT,
+            true,
+            1 << 20,
+            3,
+            1,
+            1,
+            SHARD_COUNT,
+            /* keepsStandbys= */ false,
+            Duration.ofSeconds(10));
+    cluster = new SimulatedCluster(new Simulation(1), config, createPipeline(false, false));
+    produceNumbers("input", 0, LongStream.rangeClosed(1, 20));
+    cluster.getSimulation().runFor(Duration.ofSeconds(30));
+    cluster.deployPipeline(_ -> createPipeline(true, false));
+    cluster.waitForStatus("the readers run version 2", status -> status.pipeline().version() == 2);
+    cluster.getSimulation().runFor(Duration.ofMillis(500));
+    cluster.getSimulation().getObjectStore().setAvailable(false);
+    cluster.getSimulation().runFor(Duration.ofSeconds(10));
+
+    for (SimulatedNode node : cluster.listNodes(SimulatedNode::isWorker)) {
+      node.stop(Machine::crash);
+      node.getLogDisk().wipe();
+      node.start();
+    }
+    cluster.getSimulation().getObjectStore().setAvailable(true);
+    cluster.getSimulation().runFor(Duration.ofSeconds(15));
+    Pattern.compile("cannot seal the log of ([-\\w]+)")
+        .matcher(cluster.findStatus().orElseThrow().waits().toString())
+        .results()
+        .map(match -> match.group(1))
+        .distinct()
+        .forEach(log -> cluster.submit(new OperatorRequest.AcceptLoss(log)));
+    cluster.waitForStatus("all tasks run", status -> status.isReady());
+    startConsumer();
+    var _ = sendUntilAcknowledged("queries", 0, createBatch(LongStream.rangeClosed(1, 20)));
+
+    assertResults(LongStream.rangeClosed(1, 20));
   }
 
   @Test

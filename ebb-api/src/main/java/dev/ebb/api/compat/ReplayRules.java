@@ -225,6 +225,8 @@ public enum ReplayRules {
   UNCHECKED_EMITS(Revision.V3),
   /** A handoff lacks its record's origin, so an idempotency key names the block that admits it. */
   HANDOFFS_WITHOUT_ORIGIN(Revision.V4),
+  /** The end of a table's rows does not name its sender, and no load is repeated after a loss. */
+  UNREPEATED_TABLE_LOADS(Revision.V4),
 
   /** A record that its codec refuses fails in the join or asynchronous stage that stores it. */
   UNCHECKED_STORED_INPUTS(Revision.V4),

@@ -12,6 +12,7 @@ import dev.ebb.cluster.control.ControlMessage;
 import dev.ebb.cluster.control.ControlPlane;
 import dev.ebb.cluster.control.PeerBytes;
 import dev.ebb.cluster.control.Route;
+import dev.ebb.cluster.control.RowRequest;
 import dev.ebb.cluster.control.TickSchedule;
 import dev.ebb.cluster.control.WatchdogSession;
 import dev.ebb.cluster.control.WorkerReport;
@@ -78,6 +79,11 @@ record PrivateControlPlane(
   public @Nullable Route getRoute(TaskId task) {
     Ownership record = getOwnership(task);
     return record.owner() == null ? null : new Route(task, record.epoch(), record.owner());
+  }
+
+  @Override
+  public List<RowRequest> listRowRequests() {
+    return List.of();
   }
 
   @Override

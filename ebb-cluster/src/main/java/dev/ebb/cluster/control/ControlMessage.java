@@ -1,5 +1,7 @@
 package dev.ebb.cluster.control;
 
+import dev.ebb.api.compat.Revision;
+import dev.ebb.api.compat.Since;
 import dev.ebb.cluster.Address;
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.NodeId;
@@ -141,7 +143,8 @@ public sealed interface ControlMessage {
   }
 
   /** Announces the tables whose lookups must wait. See {@link TaskProgress#loadingTables}. */
-  record LoadingTables(List<String> names) implements ControlMessage {}
+  record LoadingTables(List<String> names, @Since(Revision.V5) List<RowRequest> rowRequests)
+      implements ControlMessage {}
 
   /** Tells an unallocated node that it is being provisioned. */
   record Allocated() implements ControlMessage {}

@@ -50,6 +50,9 @@ public interface ControlPlane extends MetadataClient, CatalogClient {
    */
   boolean mayBeLoadingTable(String name);
 
+  /** Returns what the leader has announced of {@link TaskProgress#rowRequests}. */
+  List<RowRequest> listRowRequests();
+
   /** See {@link ControlMessage.SilentNodes}. */
   default boolean isSilent(NodeId node) {
     return false;

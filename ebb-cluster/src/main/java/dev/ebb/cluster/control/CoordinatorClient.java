@@ -66,7 +66,7 @@ public final class CoordinatorClient implements ControlPlane, AutoCloseable {
   private ClockOffset leaderClock = new ClockOffset();
   private TickSchedule tickSchedule = new TickSchedule(0, 0);
   private long nextRequestId;
-  private @Nullable List<String> loadingTables;
+  private ControlMessage.@Nullable LoadingTables loadingTables;
   private List<NodeId> silentNodes = List.of();
   private ControlMessage.@Nullable ReadyStandbys readyStandbys;
   private List<Connector> connectors = List.of();
@@ -188,7 +188,12 @@ public final class CoordinatorClient implements ControlPlane, AutoCloseable {
 
   @Override
   public boolean mayBeLoadingTable(String name) {
-    return loadingTables == null || loadingTables.contains(name);
+    return loadingTables == null || loadingTables.names().contains(name);
+  }
+
+  @Override
+  public List<RowRequest> listRowRequests() {
+    return loadingTables == null ? List.of() : loadingTables.rowRequests();
   }
 
   @Override
@@ -397,7 +402,7 @@ public final class CoordinatorClient implements ControlPlane, AutoCloseable {
       case ControlMessage.DeploymentChange change ->
           applyDeployment(change.deployment(), change.candidate());
       case Update update -> applyUpdate(update);
-      case ControlMessage.LoadingTables(List<String> names) -> loadingTables = names;
+      case ControlMessage.LoadingTables tables -> loadingTables = tables;
       case ControlMessage.Connectors announcement -> {
         connectors = announcement.connectors();
         notifyListeners(Listener::onConnectorsChanged);

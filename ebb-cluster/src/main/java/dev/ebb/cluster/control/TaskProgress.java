@@ -1,5 +1,7 @@
 package dev.ebb.cluster.control;
 
+import dev.ebb.api.compat.Revision;
+import dev.ebb.api.compat.Since;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -10,22 +12,24 @@ import org.jspecify.annotations.Nullable;
  *
  * @param loadingTables the tables whose copy in the task is incomplete, or that it feeds from a
  *     source that has never caught up. Null until the task has read its state.
+ * @param rowRequests for the copies that an accepted loss has left incomplete
  */
 public record TaskProgress(
     List<Source> sources,
     List<StageWatermark> watermarks,
     List<Output> outputs,
     List<Counters.Count> counts,
-    @Nullable List<String> loadingTables) {
+    @Nullable List<String> loadingTables,
+    @Since(Revision.V5) List<RowRequest> rowRequests) {
   public static final TaskProgress EMPTY =
-      new TaskProgress(List.of(), List.of(), List.of(), List.of(), null);
+      new TaskProgress(List.of(), List.of(), List.of(), List.of(), null, List.of());
 
   TaskProgress clearNewRecords() {
     var totals = new ArrayList<Output>(outputs.size());
     for (Output output : outputs) {
       totals.add(new Output(output.topic, output.totalRecords, 0));
     }
-    return new TaskProgress(sources, watermarks, totals, counts, loadingTables);
+    return new TaskProgress(sources, watermarks, totals, counts, loadingTables, rowRequests);
   }
 
   /** The records that the task has written to {@code topic}, in all and since its last report. */

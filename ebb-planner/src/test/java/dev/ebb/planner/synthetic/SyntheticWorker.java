@@ -207,7 +207,7 @@ public final class SyntheticWorker {
 
   private static TaskProgress createProgress(double outputRecords) {
     var output = new TaskProgress.Output("output", 0, Math.round(outputRecords));
-    return new TaskProgress(List.of(), List.of(), List.of(output), List.of(), List.of());
+    return new TaskProgress(List.of(), List.of(), List.of(output), List.of(), List.of(), List.of());
   }
 
   /** Returns traces whose waits for this worker are exponentially distributed. */

@@ -22,7 +22,6 @@ import dev.ebb.runtime.keyed.BatchKeys;
 import dev.ebb.runtime.keyed.ShardSelector;
 import dev.ebb.runtime.keyed.StateExpiry;
 import dev.ebb.runtime.keyed.TaskState;
-import dev.ebb.runtime.keyed.TaskValue;
 import dev.ebb.runtime.keyed.compat.StateUpgrade;
 import dev.ebb.state.StateUnavailableException;
 import dev.ebb.state.TaskStore;
@@ -93,7 +92,7 @@ final class ChainContext {
 
   CallGuard guard = new CallGuard(Runnable::run);
   final Map<String, TableReplica> tablesByName = new HashMap<>();
-  final Map<String, TaskValue<Integer>> pendingSendersByTable = new TreeMap<>();
+  final Map<String, CopyLoad> loadsByTable = new TreeMap<>();
   final DeadLetters deadLetters = new DeadLetters(this);
   final OrphanedRecords orphans = new OrphanedRecords(this);
   final ShardSelector shardSelector = new ShardSelector();
@@ -164,9 +163,9 @@ final class ChainContext {
       return null;
     }
     var names = new ArrayList<String>();
-    pendingSendersByTable.forEach(
-        (name, count) -> {
-          if (count.get() > 0) {
+    loadsByTable.forEach(
+        (name, load) -> {
+          if (load.isLoading()) {
             names.add(name);
           }
         });

@@ -10,6 +10,7 @@ import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.control.Counters;
+import dev.ebb.cluster.control.RowRequest;
 import dev.ebb.cluster.control.TaskProgress;
 import dev.ebb.cluster.metadata.Layout;
 import dev.ebb.runtime.eventtime.BatchSender;
@@ -277,6 +278,15 @@ public final class ChainExecutor {
     asyncOperators.forEach(operator -> operator.offerResults(results));
   }
 
+  /** Gives the block that has just begun requests for the rows of the chain's tables. */
+  public void offerRowRequests(List<RowRequest> requests) {
+    for (Operator operator : operators) {
+      if (operator instanceof TableOperator table && !chain.isSpeculative) {
+        table.offerRequests(requests);
+      }
+    }
+  }
+
   /** Returns the queues of the asynchronous stages, or null until a block has loaded them. */
   public @Nullable List<? extends CallQueue> findCallQueues() {
     return isLoaded ? asyncOperators : null;
@@ -416,6 +426,8 @@ public final class ChainExecutor {
     try {
       if (HandoffHeader.isWatermark(header)) {
         reader.readWatermark(decoder);
+      } else if (HandoffHeader.isEndOfRows(header)) {
+        reader.readEndOfRows(decoder, senderVersion, position);
       } else {
         reader.readRecord(
             encoded.array(),
@@ -594,6 +606,13 @@ public final class ChainExecutor {
   /** See {@link TaskProgress#loadingTables}. */
   public @Nullable List<String> findLoadingTables() {
     return isLoaded ? chain.findLoadingTables() : null;
+  }
+
+  /** See {@link TaskProgress#rowRequests}. */
+  public List<RowRequest> listRowRequests() {
+    return isLoaded
+        ? chain.loadsByTable.values().stream().flatMap(load -> load.findRequest().stream()).toList()
+        : List.of();
   }
 
   /** Returns the task's totals, or nothing before the first block. */

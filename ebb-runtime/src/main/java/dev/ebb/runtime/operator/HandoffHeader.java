@@ -4,7 +4,8 @@ package dev.ebb.runtime.operator;
 public final class HandoffHeader {
   private static final int DEAD_LETTER_FLAG = 1 << 20;
   private static final int ORIGIN_FLAG = 1 << 19;
-  private static final int FLAGS = DEAD_LETTER_FLAG | ORIGIN_FLAG;
+  private static final int END_OF_ROWS_FLAG = 1 << 18;
+  private static final int FLAGS = DEAD_LETTER_FLAG | ORIGIN_FLAG | END_OF_ROWS_FLAG;
 
   private HandoffHeader() {}
 
@@ -19,6 +20,15 @@ public final class HandoffHeader {
 
   static boolean hasOrigin(long header) {
     return (header & ORIGIN_FLAG) != 0;
+  }
+
+  /** Precedes a {@link CopyLoad.EndOfRows}. */
+  static int ofEndOfRows(int linkIndex) {
+    return ofRecord(linkIndex) | END_OF_ROWS_FLAG;
+  }
+
+  static boolean isEndOfRows(long header) {
+    return (header & END_OF_ROWS_FLAG) != 0;
   }
 
   /** Precedes a dead letter that a task passes to another of the link's target chain. */

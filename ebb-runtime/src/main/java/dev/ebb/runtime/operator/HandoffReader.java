@@ -187,7 +187,7 @@ final class HandoffReader implements CallSite {
         return;
       }
       if (length == 0) {
-        target.getInputs().add(LookupOperator.Marker.END_OF_ROWS, BatchKeys.NO_KEY, position, edge);
+        target.getInputs().add(CopyLoad.EndOfRows.ANONYMOUS, BatchKeys.NO_KEY, position, edge);
         return;
       }
     }
@@ -226,6 +226,14 @@ final class HandoffReader implements CallSite {
     return senderVersion == version
         ? keyCodec.decode(decoder)
         : chain.topology.layout().callInForm(senderVersion, () -> keyCodec.decode(decoder));
+  }
+
+  void readEndOfRows(Decoder handoff, int senderVersion, long endPosition) {
+    if (target instanceof LookupOperator lookup && !lookup.getCopy().isObsolete(senderVersion)) {
+      target
+          .getInputs()
+          .add(CopyLoad.EndOfRows.CODEC.decode(handoff), BatchKeys.NO_KEY, endPosition, edge);
+    }
   }
 
   /**

@@ -4,7 +4,6 @@ import dev.ebb.api.LookupFunction;
 import dev.ebb.api.Message;
 import dev.ebb.api.Stage;
 import dev.ebb.api.TableUpdate;
-import dev.ebb.runtime.keyed.TaskValue;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -15,11 +14,6 @@ import org.jspecify.annotations.Nullable;
  * the task's copy is being loaded, it holds its records and its watermark back.
  */
 final class LookupOperator extends Operator {
-  /** Follows the last row that a {@link TableOperator} sends to a new copy. */
-  enum Marker {
-    END_OF_ROWS
-  }
-
   private static final int MAX_RELEASES_PER_BLOCK = 10_000;
 
   private final Stage.Lookup lookup;
@@ -27,8 +21,8 @@ final class LookupOperator extends Operator {
   private final TableCopy copy;
   private final HeldRecords heldRecords;
 
-  /** The table's tasks that have not sent all their rows. Null if the copy needs no load. */
-  private final @Nullable TaskValue<Integer> pendingSenderCount;
+  /** Null if the copy needs no load. */
+  private final @Nullable CopyLoad load;
 
   private long releaseBlockNumber = -1;
   private long releasedCallNumber;
@@ -43,11 +37,9 @@ final class LookupOperator extends Operator {
     table = chain.tablesByName.computeIfAbsent(source.name(), _ -> new TableReplica(chain, source));
     copy = TableCopy.of(chain.topology, source, chain.task.chain());
     heldRecords = new HeldRecords(chain, stage.name());
-    int senderCount = chain.topology.getShardCount(chain.topology.graph().getChainIndex(source));
-    pendingSenderCount =
+    load =
         copy.needsLoad()
-            ? chain.pendingSendersByTable.computeIfAbsent(
-                source.name(), _ -> copy.openLoadProgress(chain.state, senderCount))
+            ? chain.loadsByTable.computeIfAbsent(source.name(), _ -> new CopyLoad(chain, copy))
             : null;
   }
 
@@ -58,8 +50,8 @@ final class LookupOperator extends Operator {
   @Override
   void loadState() {
     heldRecords.loadBounds();
-    if (pendingSenderCount != null) {
-      pendingSenderCount.get();
+    if (load != null) {
+      load.loadState();
     }
   }
 
@@ -70,7 +62,7 @@ final class LookupOperator extends Operator {
     }
     Object record = batch.getRecord(index);
     if (record instanceof TableUpdate
-        || record instanceof Marker
+        || record instanceof CopyLoad.EndOfRows
         || (releaseBlockNumber == chain.blockNumber && releasedCallNumber == getCallNumber())) {
       return false;
     }
@@ -121,9 +113,9 @@ final class LookupOperator extends Operator {
   }
 
   private void process(Object record) {
-    if (record instanceof Marker) {
-      if (pendingSenderCount != null && !chain.isSpeculative) {
-        pendingSenderCount.set(pendingSenderCount.get() - 1);
+    if (record instanceof CopyLoad.EndOfRows end) {
+      if (load != null && !chain.isSpeculative) {
+        load.finishSender(end);
       }
     } else if (!(record instanceof TableUpdate update)) {
       chain.state.clearMiss();
@@ -138,7 +130,7 @@ final class LookupOperator extends Operator {
   }
 
   private boolean isLoading() {
-    return pendingSenderCount != null && pendingSenderCount.get() > 0;
+    return load != null && load.isLoading();
   }
 
   private Object getView() {

@@ -1,6 +1,7 @@
 package dev.ebb.runtime.operator;
 
 import dev.ebb.api.Stage;
+import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.cluster.metadata.Layout;
 import dev.ebb.runtime.graph.Edge;
@@ -50,10 +51,15 @@ record TableCopy(Stage table, int chainIndex, int version, int rowsVersion) {
 
   /** Opens the number by which a task at either end tracks the load. */
   TaskValue<Integer> openLoadProgress(TaskState state, int initialValue) {
+    return openLoadValue(state, "load", Codecs.INT, initialValue);
+  }
+
+  /** Opens a value that a task at either end keeps about this copy. */
+  <V> TaskValue<V> openLoadValue(TaskState state, String name, Codec<V> codec, V initialValue) {
     return new TaskValue<>(
         state,
-        TableReplica.TABLE_PREFIX + table.name() + "/load-" + chainIndex + "-" + version,
-        Codecs.INT,
+        TableReplica.TABLE_PREFIX + table.name() + "/" + name + "-" + chainIndex + "-" + version,
+        codec,
         initialValue);
   }
 }

@@ -4,27 +4,35 @@ import dev.ebb.api.Stage;
 import dev.ebb.api.TableFunction;
 import dev.ebb.api.TableUpdate;
 import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Encoder;
+import dev.ebb.api.compat.ReplayRules;
+import dev.ebb.cluster.control.RowRequest;
 import dev.ebb.runtime.graph.Edge;
 import dev.ebb.runtime.graph.StageHistories;
 import dev.ebb.runtime.keyed.TaskValue;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
  * Keeps the rows of its task's keys, and broadcasts their changes. To a copy that a deploy has
- * added, it also sends all rows, followed by a handoff without a record.
+ * added, it also sends all rows, followed by their end, and does so again on request.
  */
 final class TableOperator extends Operator {
   private static final int LOAD_FINISHED = -1;
 
   /** Slots are sent from the last to the first, since a removal only moves the last one forward. */
-  private record Load(Edge edge, TaskValue<Integer> unsentSlotCount) {}
+  private record Load(
+      Edge edge, TaskValue<Integer> unsentSlotCount, TaskValue<Long> requestTimeMs) {}
 
   private final TableFunction function;
   private final TableReplica rows;
+  private final List<Load> allLoads = new ArrayList<>();
   private final ArrayDeque<Load> loads = new ArrayDeque<>();
+  private final List<RowRequest> requests = new ArrayList<>();
   private long loadBlockNumber = -1;
   private long blockLoadBytes;
 
@@ -36,10 +44,15 @@ final class TableOperator extends Operator {
       if (edge.upstream().index() == stage.index()) {
         var copy = TableCopy.of(chain.topology, stage, getTargetChain(edge));
         if (copy.needsLoad()) {
-          loads.add(new Load(edge, copy.openLoadProgress(chain.state, Integer.MAX_VALUE)));
+          allLoads.add(
+              new Load(
+                  edge,
+                  copy.openLoadProgress(chain.state, Integer.MAX_VALUE),
+                  copy.openLoadValue(chain.state, "request", Codecs.LONG, 0L)));
         }
       }
     }
+    loads.addAll(allLoads);
   }
 
   /**
@@ -48,6 +61,10 @@ final class TableOperator extends Operator {
   static boolean keepsRows(ChainContext chain, Stage stage) {
     return StageHistories.findCopyVersion(chain.topology.layout(), stage.name(), chain.task.chain())
         .isPresent();
+  }
+
+  void offerRequests(List<RowRequest> offered) {
+    offered.stream().filter(request -> request.table().equals(stage.name())).forEach(requests::add);
   }
 
   @Override
@@ -68,6 +85,7 @@ final class TableOperator extends Operator {
 
   @Override
   void loadState() {
+    allLoads.forEach(load -> load.requestTimeMs.get());
     loads.removeIf(load -> load.unsentSlotCount.get() == LOAD_FINISHED);
   }
 
@@ -82,13 +100,15 @@ final class TableOperator extends Operator {
       loadBlockNumber = chain.blockNumber;
       blockLoadBytes = 0;
     }
+    requests.forEach(this::restartLoad);
+    requests.clear();
     if (loads.isEmpty() || blockLoadBytes >= chain.output.getMaxBlockBytes() / 2) {
       return false;
     }
     Load load = loads.getFirst();
     int index = Math.min(load.unsentSlotCount.get(), rows.size()) - 1;
     if (index == LOAD_FINISHED) {
-      sendHandoff(load.edge, _ -> {});
+      sendEndOfRows(load);
       loads.removeFirst();
     } else {
       sendRow(load.edge, rows.readSlot(index));
@@ -97,17 +117,46 @@ final class TableOperator extends Operator {
     return true;
   }
 
+  private void restartLoad(RowRequest request) {
+    for (Load load : allLoads) {
+      if (getTargetChain(load.edge) == request.chain()
+          && load.requestTimeMs.get() < request.timeMs()) {
+        load.requestTimeMs.set(request.timeMs());
+        load.unsentSlotCount.set(Integer.MAX_VALUE);
+        if (!loads.contains(load)) {
+          loads.add(load);
+        }
+      }
+    }
+  }
+
+  private void sendEndOfRows(Load load) {
+    int linkIndex = chain.topology.getLinkIndex(load.edge);
+    if (chain.follows(ReplayRules.UNREPEATED_TABLE_LOADS)) {
+      sendHandoff(load.edge, HandoffHeader.ofRecord(linkIndex), _ -> {});
+    } else {
+      var end = new CopyLoad.EndOfRows(chain.task.shard(), load.requestTimeMs.get());
+      sendHandoff(
+          load.edge,
+          HandoffHeader.ofEndOfRows(linkIndex),
+          handoff -> CopyLoad.EndOfRows.CODEC.encode(end, handoff));
+    }
+  }
+
   private void sendRow(Edge edge, TableReplica.Slot slot) {
     try {
-      sendHandoff(edge, handoff -> function.updateCodec().encode(rows.decodeSlot(slot), handoff));
+      sendHandoff(
+          edge,
+          HandoffHeader.ofRecord(chain.topology.getLinkIndex(edge)),
+          handoff -> function.updateCodec().encode(rows.decodeSlot(slot), handoff));
     } catch (Exception | AssertionError e) {
       rejectInput(Bytes.wrap(slot.update()), e);
     }
   }
 
-  private void sendHandoff(Edge edge, Consumer<Encoder> bodyWriter) {
+  private void sendHandoff(Edge edge, int header, Consumer<Encoder> bodyWriter) {
     Encoder handoff = chain.beginRecord();
-    handoff.writeVarLong(HandoffHeader.ofRecord(chain.topology.getLinkIndex(edge)));
+    handoff.writeVarLong(header);
     bodyWriter.accept(handoff);
     // A replay may encode a hash table in another order, so the checksum covers only the size.
     var checkedForm = new Encoder();

@@ -4,6 +4,7 @@ import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.cluster.TaskId;
+import dev.ebb.cluster.control.RowRequest;
 import dev.ebb.cluster.io.VersionedCodec;
 import dev.ebb.runtime.eventtime.IngressStall;
 import dev.ebb.runtime.eventtime.compat.Stall;
@@ -118,4 +119,7 @@ public sealed interface Input {
       return CODEC.decode(new Decoder(payload)).stages;
     }
   }
+
+  /** Precedes the admitted inputs. No task makes such requests below feature level 5. */
+  record RowsRequested(List<RowRequest> requests) implements Derived {}
 }

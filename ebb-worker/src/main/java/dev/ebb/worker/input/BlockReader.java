@@ -74,6 +74,8 @@ public final class BlockReader {
         executor.limitOutputs(maxBytes);
       } else if (input instanceof Input.CallsEnded ended) {
         ended.decodeResults().forEach(executor::offerCallResults);
+      } else if (input instanceof Input.RowsRequested(var requests)) {
+        executor.offerRowRequests(requests);
       } else if (input instanceof Input.OutputRelease) {
         executor.releaseQueuedOutputs();
       } else if (!(input instanceof Input.Derived)) {

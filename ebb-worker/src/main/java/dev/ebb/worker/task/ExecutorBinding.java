@@ -1,5 +1,6 @@
 package dev.ebb.worker.task;
 
+import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.control.TaskProgress;
 import dev.ebb.deploy.PipelineVersions;
@@ -10,6 +11,7 @@ import dev.ebb.runtime.operator.CallQueue;
 import dev.ebb.runtime.operator.ChainExecutor;
 import dev.ebb.runtime.operator.ChainOutput;
 import dev.ebb.runtime.operator.CombineBuffer;
+import dev.ebb.runtime.operator.CopyLoad;
 import dev.ebb.worker.changelog.ChangelogReplayer;
 import dev.ebb.worker.format.Block;
 import dev.ebb.worker.format.BlockChangelog;
@@ -95,9 +97,21 @@ final class ExecutorBinding {
   }
 
   void moveToCore(int index) {
+    dropExecutor();
+    coreIndex = index;
+  }
+
+  /** Has the next block load the copies of tables again whose rows the task may have lost. */
+  void recordAcceptedLoss(long nowMs) {
+    if (!ReplayRules.UNREPEATED_TABLE_LOADS.isActive()) {
+      CopyLoad.recordAcceptedLoss(state, versions.getLayout().version(), nowMs);
+      dropExecutor();
+    }
+  }
+
+  private void dropExecutor() {
     combineBuffers = takeSnapshot();
     executor = null;
-    coreIndex = index;
   }
 
   TaskProgress takeProgress(long nowMs, List<TaskProgress.Output> outputs) {
@@ -106,7 +120,8 @@ final class ExecutorBinding {
         executor == null ? List.of() : executor.describeWatermarks(nowMs),
         outputs,
         executor == null ? List.of() : executor.listCounts(),
-        executor == null ? null : executor.findLoadingTables());
+        executor == null ? null : executor.findLoadingTables(),
+        executor == null ? List.of() : executor.listRowRequests());
   }
 
   /** Returns null if there is no executor. */

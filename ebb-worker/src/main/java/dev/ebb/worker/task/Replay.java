@@ -34,6 +34,7 @@ public final class Replay {
   private final TaskOutputs outputs;
   private final CallGuard callGuard;
   private final Runnable scheduleTask;
+  private final Runnable onLossAccepted;
   private final NavigableMap<Long, LogRecord.Checksums> checksumsByBlock = new TreeMap<>();
 
   /** The latest series of changelogs that fits the store from which the replay starts. */
@@ -55,7 +56,8 @@ public final class Replay {
       InputPositions positions,
       TaskOutputs outputs,
       CallGuard callGuard,
-      Runnable scheduleTask) {
+      Runnable scheduleTask,
+      Runnable onLossAccepted) {
     this.task = task;
     this.lifecycle = lifecycle;
     this.inbox = inbox;
@@ -63,6 +65,7 @@ public final class Replay {
     this.outputs = outputs;
     this.callGuard = callGuard;
     this.scheduleTask = scheduleTask;
+    this.onLossAccepted = onLossAccepted;
     maxSeriesBase = inbox.getReleasedEndNumber();
     changelogEndNumber = maxSeriesBase;
   }
@@ -277,6 +280,9 @@ public final class Replay {
     if (outputs.trySkipAhead(task.chain(), this::advance)) {
       lifecycle.setPhase(Phase.AWAITING_CHECKPOINT);
       positions.skipAhead();
+      if (waiver == RecoveryOverride.LOSS) {
+        onLossAccepted.run();
+      }
     }
   }
 }

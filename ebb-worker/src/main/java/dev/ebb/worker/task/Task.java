@@ -59,6 +59,7 @@ public final class Task implements AdmittingTask {
   private final TaskOutputs outputs;
   private final ChangelogRecorder changelog;
   private final TableFlusher tableFlusher;
+  private final RowRequestInputs rowRequests;
   private final Ingress ingress;
   private final CallGuard callGuard;
   private final TaskExternalValues externalValues;
@@ -118,13 +119,22 @@ public final class Task implements AdmittingTask {
             this, services, lifecycle, positions, inbox, spill, outbox, store, calls, backlogLimit);
     boolean hasQueueTable = BoundedOutput.hasQueueTable(snapshot.tableNames());
     admission.setPendingWork(hasQueueTable, hasQueueTable);
+    rowRequests = new RowRequestInputs(services, id.chain());
     tableFlusher = new TableFlusher(this, services, admission, inbox, outbox);
     ingress =
         new Ingress(
             services, lifecycle, admission, tableFlusher, positions, inbox, outbox, stalls, tracer);
 
     replay =
-        new Replay(id, lifecycle, inbox, positions, outputs, callGuard, this::scheduleExecution);
+        new Replay(
+            id,
+            lifecycle,
+            inbox,
+            positions,
+            outputs,
+            callGuard,
+            this::scheduleExecution,
+            () -> binding.recordAcceptedLoss(services.loop().getWallTimeMs()));
     execution = new TaskExecution(this, services, state, inbox, outbox, binding);
     watermarks =
         new TaskWatermarks(
@@ -582,6 +592,7 @@ public final class Task implements AdmittingTask {
     executorWakeupTimeMs = execution.getWakeupTimeMs();
     return executorWakeupTimeMs <= taskTimeMs
         || calls.hasResults()
+        || rowRequests.hasInputs(getVersion())
         || (tracksProducers && stalls.hasUnloggedDisconnection())
         || watermarks.findNextBlockTimeMs(inbox.getBlockTimeMs(), isSource()) <= taskTimeMs;
   }
@@ -789,6 +800,7 @@ public final class Task implements AdmittingTask {
       inputs.addAll(watermarks.takeInputs(timeMs, getVersion()));
       inputs.addAll(calls.takeResults());
     }
+    inputs.addAll(rowRequests.takeInputs(getVersion()));
     inputs.addAll(listOutputLimits());
     if (spill.isActive()) {
       inputs.add(new Input.OutputRelease());

@@ -1,15 +1,18 @@
 package dev.ebb.worker.task;
 
+import dev.ebb.cluster.control.RowRequest;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.deploy.PipelineVersions;
 import dev.ebb.worker.external.ExternalValueCache;
 import dev.ebb.worker.output.Channel;
 import dev.ebb.worker.topic.BatchDecoder;
 import dev.ebb.worker.trace.Tracer;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /**
  * What the tasks of one worker share.
@@ -36,4 +39,5 @@ public record TaskServices(
     LongSupplier uptimeMs,
     Consumer<Channel> onChannelReady,
     Consumer<FlushRequest> flushRequester,
-    Predicate<String> mayBeLoadingTable) {}
+    Predicate<String> mayBeLoadingTable,
+    Supplier<List<RowRequest>> rowRequests) {}
