@@ -9,8 +9,10 @@ import dev.ebb.api.Stream;
 import dev.ebb.api.Table;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codecs;
+import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.control.Counters;
 import dev.ebb.cluster.io.Cancellable;
+import dev.ebb.cluster.io.DiskFile;
 import dev.ebb.coordinator.OperatorRequest;
 import dev.ebb.runtime.eventtime.SourceReport;
 import dev.ebb.simulated.cluster.ClusterConfig;
@@ -23,6 +25,7 @@ import dev.ebb.worker.topic.ProducerBatch;
 import dev.ebb.worker.topic.SourceBatch;
 import dev.ebb.worker.topic.TopicService;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -112,18 +115,25 @@ class TableLoadTest extends RestoreFixture {
     cluster.getSimulation().runFor(Duration.ofSeconds(30));
     cluster.deployPipeline(_ -> createPipeline(true, false));
     cluster.waitForStatus("the readers run version 2", status -> status.pipeline().version() == 2);
-    cluster.getSimulation().runFor(Duration.ofMillis(500));
     cluster.getSimulation().getObjectStore().setAvailable(false);
     cluster.getSimulation().runFor(Duration.ofSeconds(10));
 
     for (SimulatedNode node : cluster.listNodes(SimulatedNode::isWorker)) {
-      node.stop(Machine::crash);
-      node.getLogDisk().wipe();
-      node.start();
+      for (String name : node.getLogDisk().listFiles()) {
+        try (DiskFile file = node.getLogDisk().open(name)) {
+          file.write(ByteBuffer.allocate((int) file.getSize()), 0);
+          file.sync();
+        }
+      }
     }
+    var reader = new TaskId(1, 0);
+    SimulatedNode victim =
+        cluster.getNode(cluster.readMetadata().getOwnerships().getRecord(reader).owner().node());
+    victim.stop(Machine::crash);
+    victim.start();
     cluster.getSimulation().getObjectStore().setAvailable(true);
     cluster.getSimulation().runFor(Duration.ofSeconds(15));
-    Pattern.compile("cannot seal the log of ([-\\w]+)")
+    Pattern.compile("the log of ([-\\w]+)")
         .matcher(cluster.findStatus().orElseThrow().waits().toString())
         .results()
         .map(match -> match.group(1))

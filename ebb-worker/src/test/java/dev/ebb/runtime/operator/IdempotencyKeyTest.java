@@ -37,10 +37,10 @@ class IdempotencyKeyTest {
           return copies.union(copies);
         };
 
-    List<String> calls = listCalls(copier, Revision.V5, /* isReversed= */ false, "a", "a");
+    List<String> calls = listCalls(copier, Revision.V5, /* isReordered= */ false, "a", "a", "b");
 
-    assertThat(calls).hasSize(8).doesNotHaveDuplicates();
-    assertThat(listCalls(copier, Revision.V5, /* isReversed= */ true, "a", "a"))
+    assertThat(calls).hasSize(12).doesNotHaveDuplicates();
+    assertThat(listCalls(copier, Revision.V5, /* isReordered= */ true, "a", "a", "b"))
         .hasSameElementsAs(calls);
   }
 
@@ -56,8 +56,8 @@ class IdempotencyKeyTest {
                 },
                 Codecs.STRING);
 
-    var calls = new ArrayList<>(listCalls(joiner, Revision.V5, /* isReversed= */ false, "a", "b"));
-    calls.addAll(listCalls(joiner, Revision.V5, /* isReversed= */ true, "a", "b"));
+    var calls = new ArrayList<>(listCalls(joiner, Revision.V5, /* isReordered= */ false, "a", "b"));
+    calls.addAll(listCalls(joiner, Revision.V5, /* isReordered= */ true, "a", "b"));
 
     assertThat(calls).map(call -> call.split(" ")[1]).hasSize(4).doesNotHaveDuplicates();
   }
@@ -69,7 +69,7 @@ class IdempotencyKeyTest {
             listCalls(
                 words -> words.filter("pass", _ -> true),
                 Revision.V4,
-                /* isReversed= */ false,
+                /* isReordered= */ false,
                 "a"))
         .singleElement()
         .asString()
@@ -80,7 +80,7 @@ class IdempotencyKeyTest {
   private static List<String> listCalls(
       Function<KeyedStream<Integer, String>, Stream<String>> stages,
       Revision revision,
-      boolean isReversed,
+      boolean isReordered,
       String... words)
       throws Exception {
     var calls = new ArrayList<String>();
@@ -102,7 +102,7 @@ class IdempotencyKeyTest {
                     Codecs.STRING)
                 .sinkTo("out", Format.TEXT::toMessage));
     tasks.sendTexts(0, words);
-    if (isReversed) {
+    if (isReordered) {
       tasks.handoffs.add(tasks.handoffs.remove());
     }
     tasks.deliverHandoffs();
