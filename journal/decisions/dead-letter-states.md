@@ -33,9 +33,9 @@ dead letters that were already replayed, and they would be replayed twice.
 | | Keep the handoff and its sender's version | Chosen. A link that returns has its earlier index and schemas. |
 | Refused by its codec | Store the object in another form | It can be any object of the heap, such as a set with a lambda as its comparator. No form exists. |
 | | Fail the call that emits it | That is done before a handoff. Within a chain it would fail pipelines that work, and encode each record at each stage. |
-| | Replay the input of the stage that emitted it | That call has committed its state and sent its other outputs, which would repeat. |
+| | Replay the input of the stage that emitted it | Chosen, if that stage is stateless and the record is its only output, to its only reader. The record's position finds the input, so a call that succeeds pays nothing. Any other call has committed its state or sent other outputs, which would repeat. |
 
-So a record that its codec refuses stays unreplayable. It is listed so, with its text, and stays pending until it is discarded.
+So a refused record of a keyed stage, a merger, or a call with several outputs stays unreplayable. It is listed so, with its text, and stays pending until it is discarded.
 
 ## Whether a dead letter is replayable
 

@@ -246,6 +246,8 @@ public enum ReplayRules {
   TRUNCATED_DEAD_LETTERS(Revision.V4),
   /** A dead letter is not forwarded to the task that owns its key. */
   UNFORWARDED_REPLAYS(Revision.V4),
+  /** The dead letter of a record that its codec refuses never has the input that it was made of. */
+  UNTRACED_REFUSED_RECORDS(Revision.V4),
 
   /** A dead letter without a whole outline is replayed although a nested JSON field is renamed. */
   UNCHECKED_NESTED_RENAMES(Revision.V3),

@@ -91,6 +91,7 @@ final class ChainContext {
   Function<Message, Object> heldRecordDecoder = message -> message;
 
   CallGuard guard = new CallGuard(Runnable::run);
+  final Map<Integer, Operator> operatorsByStage = new HashMap<>();
   final Map<String, TableReplica> tablesByName = new HashMap<>();
   final Map<String, CopyLoad> loadsByTable = new TreeMap<>();
   final DeadLetters deadLetters = new DeadLetters(this);

@@ -25,7 +25,6 @@ import dev.ebb.state.StateUnavailableException;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -50,7 +49,7 @@ public final class ChainExecutor {
 
   private final ChainContext chain;
   private final Operator[] operators;
-  private final Map<Integer, Operator> operatorsByStage = new HashMap<>();
+  private final Map<Integer, Operator> operatorsByStage;
   private final @Nullable HandoffReader[] readersByLink;
   private final List<Partitioner> routers = new ArrayList<>();
   private final DeadLetterReplayer replayer;
@@ -94,6 +93,7 @@ public final class ChainExecutor {
   private ChainExecutor(ChainContext chain, List<CombineBuffer> combineBuffers) {
     this.chain = chain;
     decoder = chain.state.getBuffers().createDecoder();
+    operatorsByStage = chain.operatorsByStage;
     Topology topology = chain.topology;
     operators =
         topology.getChain(chain.task).stages().stream()
@@ -494,6 +494,9 @@ public final class ChainExecutor {
       if (chain.isSpeculative || !fireTimers(shouldYield)) {
         chain.clearKeys();
         chain.sender = null;
+        for (Operator operator : operators) {
+          operator.releaseFinishedInputs();
+        }
         chain.batchNumber++;
         return true;
       }

@@ -81,6 +81,21 @@ final class DeadLetters {
 
   /** Writes a record that failed on {@code edge} or in its target, so that it can be replayed. */
   void addRecord(Edge edge, @Nullable Object key, Object record, Throwable cause, CRC32C checksum) {
+    addRecord(edge, key, record, cause, checksum, null);
+  }
+
+  /** Like {@link #addRecord}, for a record on which its stage has failed. */
+  void addInput(StageInput input, @Nullable Object key, Throwable cause, CRC32C checksum) {
+    addRecord(input.getEdge(), key, input.getRecord(), cause, checksum, input);
+  }
+
+  private void addRecord(
+      Edge edge,
+      @Nullable Object key,
+      Object record,
+      Throwable cause,
+      CRC32C checksum,
+      @Nullable StageInput input) {
     if (chain.isSpeculative) {
       return;
     }
@@ -93,25 +108,53 @@ final class DeadLetters {
       writeDeadLetter(stage.name(), new Message(messageKey, className), cause, () -> null);
       return;
     }
-    Message original =
-        record instanceof Message message
-            ? message
-            : UserCode.tryCall(() -> new Message(messageKey, encodeRecord(edge, record)))
-                .orElse(null);
+    Message original = tryEncodeOriginal(edge, messageKey, record);
     if (original == null
         && cause instanceof UnsupportedTypeException
         && chain.topology.layout().hasLegacyHistory()
         && !LegacyForm.isActive()) {
       // The pipeline could store this record before its upgrade, and that form is replayable.
-      LegacyForm.run(() -> addRecord(edge, key, record, cause, checksum));
+      LegacyForm.run(() -> addRecord(edge, key, record, cause, checksum, input));
       return;
     }
-    if (original == null) {
+    if (original != null) {
+      writeDeadLetter(stage.name(), original, cause, () -> createHeader(edge, key, record));
+    } else if (input == null
+        || chain.follows(ReplayRules.UNTRACED_REFUSED_RECORDS)
+        || !tryWriteEarlierInput(stage, input, key, messageKey, cause)) {
       writeDeadLetter(
           stage.name(), new Message(messageKey, describeRecord(record)), cause, () -> null);
-      return;
     }
-    writeDeadLetter(stage.name(), original, cause, () -> createHeader(edge, key, record));
+  }
+
+  /** Writes the latest encodable record of those that {@code refused} alone was made of. */
+  private boolean tryWriteEarlierInput(
+      Stage failed,
+      StageInput refused,
+      @Nullable Object key,
+      @Nullable Bytes messageKey,
+      Throwable cause) {
+    StageInput earlier = refused.findSoleCause().orElse(null);
+    if (earlier == null) {
+      return false;
+    }
+    Message original = tryEncodeOriginal(earlier.getEdge(), messageKey, earlier.getRecord());
+    if (original == null) {
+      return tryWriteEarlierInput(failed, earlier, key, messageKey, cause);
+    }
+    writeDeadLetter(
+        failed.name(),
+        original,
+        cause,
+        () -> createHeader(earlier.getEdge(), key, earlier.getRecord()));
+    return true;
+  }
+
+  private static @Nullable Message tryEncodeOriginal(
+      Edge edge, @Nullable Bytes messageKey, Object record) {
+    return record instanceof Message message
+        ? message
+        : UserCode.tryCall(() -> new Message(messageKey, encodeRecord(edge, record))).orElse(null);
   }
 
   /** Returns a record of {@code edge} in the form that {@link DeadLetterReplayer} reads. */

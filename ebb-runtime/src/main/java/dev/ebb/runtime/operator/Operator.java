@@ -39,6 +39,7 @@ abstract class Operator implements Context<Object>, CallSite {
 
   private final boolean emitsOrigins;
   private @Nullable RecordBatch inputs;
+  private @Nullable RecordBatch finishedInputs;
   private int inputCapacity;
   private @Nullable CallLoop loop;
   private int nextInputIndex;
@@ -149,6 +150,16 @@ abstract class Operator implements Context<Object>, CallSite {
     return inputs;
   }
 
+  /** Returns the batch whose outputs the later stages are processing. */
+  final @Nullable RecordBatch findLatestInputs() {
+    return inputs != null ? inputs : finishedInputs;
+  }
+
+  /** Call it once no record is left in the chain. */
+  final void releaseFinishedInputs() {
+    finishedInputs = null;
+  }
+
   /** Adds an upstream stage's outputs, and takes the batch itself if {@code isLastReader}. */
   final void addInputs(RecordBatch batch, Edge edge, boolean isLastReader) {
     if (inputs == null && isLastReader) {
@@ -198,6 +209,7 @@ abstract class Operator implements Context<Object>, CallSite {
         return false;
       }
     }
+    finishedInputs = batch;
     inputs = null;
     hasMissedInBatch = false;
     inputCapacity = batch.suggestCapacity();
@@ -342,11 +354,15 @@ abstract class Operator implements Context<Object>, CallSite {
   }
 
   final void rejectInput(Edge edge, @Nullable Object key, Object record, Throwable cause) {
+    countFailure(cause);
+    chain.deadLetters.addRecord(edge, key, record, cause, checksum);
+  }
+
+  private void countFailure(Throwable cause) {
     failureCount++;
     if (cause instanceof LateRecordException) {
       incrementCounter(LateRecordException.COUNTER_NAME, 1);
     }
-    chain.deadLetters.addRecord(edge, key, record, cause, checksum);
   }
 
   final void rejectInput(DeadLetters.EncodedRecord record, Throwable cause) {
@@ -457,11 +473,9 @@ abstract class Operator implements Context<Object>, CallSite {
       }
     } catch (Exception | AssertionError e) {
       abortCall();
-      rejectInput(
-          chain.getEdge(batch.getEdgeId(nextInputIndex)),
-          chain.findKey(keyIndex),
-          batch.getRecord(nextInputIndex),
-          e);
+      countFailure(e);
+      chain.deadLetters.addInput(
+          new StageInput(chain, batch, nextInputIndex), chain.findKey(keyIndex), e, checksum);
       chain.output.storeFullChunks();
     } catch (StackOverflowError e) {
       chain.handleOverflow(this, e, () -> runCalls(batch, nextInputIndex + 1));

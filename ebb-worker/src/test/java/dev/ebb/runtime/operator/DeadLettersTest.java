@@ -122,9 +122,10 @@ class DeadLettersTest {
   @Test
   void namesTheClassOfARecordWhoseCodecAndToStringThrow() {
     words
-        .map(
+        .keyBy(word -> word, KeyType.STRING)
+        .process(
             "open",
-            word -> new Account(word.equals("bad") ? null : word),
+            (word, context) -> context.emit(new Account(word.equals("bad") ? null : word)),
             Codecs.ofRecord(Account.class))
         .sinkTo("results", account -> Format.TEXT.toMessage(account.name.trim()));
 

@@ -6,34 +6,103 @@ import dev.ebb.api.Format;
 import dev.ebb.api.KeyType;
 import dev.ebb.api.Message;
 import dev.ebb.api.Pipeline;
+import dev.ebb.api.Stream;
+import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
+import dev.ebb.api.compat.ReplayRules;
+import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.metadata.Layout;
 import dev.ebb.cluster.metadata.ShardCounts;
 import dev.ebb.runtime.graph.Topology;
 import java.util.List;
+import java.util.Optional;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class UnreplayableDeadLettersTest {
-  record Words(TreeSet<String> sorted) {}
+  /** Its codec refuses the set's comparator. */
+  record Words(TreeSet<String> sorted) {
+    static final Codec<Words> CODEC = Codecs.ofRecord(Words.class);
+
+    static Words of(String word) {
+      var words = new Words(new TreeSet<>(String.CASE_INSENSITIVE_ORDER));
+      words.sorted.add(word);
+      return words;
+    }
+  }
 
   record WordKey(String word) {}
 
+  @ParameterizedTest
+  @EnumSource(names = {"V4", "V5"})
+  void replaysInputOfMapsWhoseOutputItsCodecRefuses(Revision revision) {
+    var tasks = new VersionedTasks(1);
+    tasks.revision = revision;
+    Function<String, Consumer<Pipeline>> definitions =
+        failingWord ->
+            pipeline ->
+                SingleTask.readWords(pipeline)
+                    .keyBy(word -> word, KeyType.STRING)
+                    .map("sort", Words::of, Words.CODEC)
+                    .filter("pass", _ -> true)
+                    .sinkTo("results", words -> formatWords(words, failingWord));
+    tasks.deployVersion(definitions.apply("b"));
+    tasks.sendTexts(0, "a", "b", "c");
+    tasks.deployVersion(definitions.apply(""));
+    tasks.deadLetters.removeIf(each -> RedriveHeader.find(each.message()).isEmpty());
+
+    tasks.replayDeadLetters();
+
+    assertThat(tasks.outputs)
+        .isEqualTo(
+            ReplayRules.UNTRACED_REFUSED_RECORDS.isActiveIn(revision)
+                ? List.of("a", "c")
+                : List.of("a", "c", "b"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replaysNoInputThatHasHadAnotherEffect(boolean hasSecondReader) {
+    var pipeline = new Pipeline();
+    Stream<Words> sorted =
+        SingleTask.readWords(pipeline)
+            .flatMap(
+                "sort",
+                (word, context) -> {
+                  context.emit(Words.of(word));
+                  if (!hasSecondReader) {
+                    context.emit(Words.of("other"));
+                  }
+                },
+                Words.CODEC);
+    sorted.sinkTo("results", words -> formatWords(words, "word"));
+    if (hasSecondReader) {
+      sorted.sinkTo("copies", words -> formatWords(words, ""));
+    }
+    SingleTask task = createTask(pipeline);
+
+    task.runWords(1, "word");
+
+    assertThat(task.outputs).hasSize(1);
+    assertThat(task.deadLetters).map(RedriveHeader::find).containsExactly(Optional.empty());
+  }
+
   @Test
   @ExpectedToFail(
-      value = "Within a chain no codec sees a record until a later stage has failed on it",
+      value = "The record has no encoding, and the call that emitted it has committed its state",
       withExceptions = AssertionError.class)
   void keepsRecordThatItsCodecRefusesReplayable() {
     var pipeline = new Pipeline();
     SingleTask.readWords(pipeline)
-        .map(
-            "sort",
-            _ -> new Words(new TreeSet<>(String.CASE_INSENSITIVE_ORDER)),
-            Codecs.ofRecord(Words.class))
-        .map("first", words -> words.sorted().first(), Codecs.STRING)
-        .sinkTo("results", Format.TEXT::toMessage);
+        .keyBy(word -> word, KeyType.STRING)
+        .process("sort", (word, context) -> context.emit(Words.of(word)), Words.CODEC)
+        .sinkTo("results", words -> formatWords(words, "word"));
     SingleTask task = createTask(pipeline);
 
     task.runWords(1, "word");
@@ -74,6 +143,13 @@ class UnreplayableDeadLettersTest {
         ReplayTargets.of(task.executor.getTopology().layout()).canReplay(deadLetter);
     assertThat(task.deadLetters.isEmpty()).isEqualTo(isReplayable);
     return isReplayable;
+  }
+
+  private static Message formatWords(Words words, String failingWord) {
+    if (words.sorted.contains(failingWord)) {
+      throw new IllegalStateException();
+    }
+    return Format.TEXT.toMessage(words.sorted.first());
   }
 
   private static Message createEarlierTimer(String keyText) {
