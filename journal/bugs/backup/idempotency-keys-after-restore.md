@@ -8,4 +8,4 @@
 
 **Test.** `AsyncCallTest` and `IdempotencyKeyTest`.
 
-**Cost.** COST
+**Cost.** A handoff on a path to a `mapAsync` stage has 18 more bytes, and is routed and read singly. A keyed stage on that path encodes each output once more.
