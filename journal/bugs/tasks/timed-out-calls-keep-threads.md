@@ -4,9 +4,11 @@
 
 **Cause.** An interrupt does not end a platform thread's socket read, and the timeout gave the call's capacity to the next record at once.
 
-**Fix.** The function runs on a virtual thread, where the interrupt closes the socket. A function that ignores the interrupt takes capacity until it returns. The second rule alone would have
-stalled the stage for as long as the service hangs. Cancellations stay on platform threads, since functions that compute can occupy all carriers.
+**Fix.** A call takes capacity until its function has returned. While such calls take all of it, further records time out without a call. A first version let them wait, which stalled the whole input for as long as the service hung.
 
-**Cost.** Functions that compute, or block in native code, run on at most as many threads as the machine has cores.
+**Cost.** If that many reads never end, the task's records are dead letters until it moves.
 
-**Tests.** `CallCapacityTest`, and `NettyEventLoopTest.endsASocketReadOfInterruptibleWorkAtAnInterrupt`.
+**Tried and removed:** virtual threads, whose interrupt closes the socket. An independent test showed two regressions. A migration's cancellation closed a shared JDBC connection, which made 789 of 1,320 valid records
+dead letters. And twelve functions that computed took all carriers, so no other call started.
+
+**Test.** `CallCapacityTest`.

@@ -27,7 +27,7 @@ final class TestCalls {
     }
     CallDispatcher dispatcher =
         dispatchers.computeIfAbsent(
-            task, _ -> new CallDispatcher(Runnable::run, Runnable::run, completions::release));
+            task, _ -> new CallDispatcher(Runnable::run, completions::release));
     dispatcher.setQueues(queues);
     while (true) {
       try {

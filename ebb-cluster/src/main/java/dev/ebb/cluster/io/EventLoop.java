@@ -56,11 +56,6 @@ public interface EventLoop extends Executor {
     return offload(work);
   }
 
-  /** Like {@link #offload}, on a thread whose interrupt also ends a socket's blocked operation. */
-  default <T> CompletableFuture<T> offloadInterruptibly(Callable<T> work) {
-    return offload(work);
-  }
-
   /** Like {@link #offload}, on a thread that gets little CPU time while an event loop is busy. */
   <T> CompletableFuture<T> offloadAtLowPriority(Callable<T> work);
 

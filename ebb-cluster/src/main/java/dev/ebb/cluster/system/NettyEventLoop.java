@@ -142,11 +142,6 @@ public final class NettyEventLoop implements GuardedLoop, AutoCloseable {
   }
 
   @Override
-  public <T> CompletableFuture<T> offloadInterruptibly(Callable<T> work) {
-    return offloadTo(Thread::startVirtualThread, work);
-  }
-
-  @Override
   public <T> CompletableFuture<T> offloadAtLowPriority(Callable<T> work) {
     return offloadTo(lowPriorityPool, work);
   }

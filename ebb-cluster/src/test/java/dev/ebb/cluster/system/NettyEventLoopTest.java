@@ -3,9 +3,6 @@ package dev.ebb.cluster.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
-import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -47,23 +44,6 @@ class NettyEventLoopTest {
           loop.execute(() -> events.add("action"));
         });
     assertThat(List.of(takeEvent(), takeEvent())).containsExactly("action", "timer");
-  }
-
-  @Test
-  void endsASocketReadOfInterruptibleWorkAtAnInterrupt() throws Exception {
-    try (var server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
-        var socket = new Socket(server.getInetAddress(), server.getLocalPort())) {
-      loop.offloadInterruptibly(
-              () -> {
-                events.add(Thread.currentThread());
-                return socket.getInputStream().read();
-              })
-          .whenComplete((_, failure) -> events.add(failure));
-
-      ((Thread) takeEvent()).interrupt();
-
-      assertThat(takeEvent()).isInstanceOf(IOException.class);
-    }
   }
 
   @Test

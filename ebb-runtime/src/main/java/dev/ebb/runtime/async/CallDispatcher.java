@@ -16,21 +16,18 @@ public final class CallDispatcher {
   /** The records and results of one stage that a block takes, since a block must be short. */
   private static final int MAX_BLOCK_BYTES = 4 << 20;
 
-  private final Executor callExecutor;
-  private final Executor cancelExecutor;
+  private final Executor executor;
   private final Runnable onCompletion;
   private final List<StageCalls> stages = new ArrayList<>();
 
   /**
    * Creates a dispatcher for one thread.
    *
-   * @param callExecutor runs the stages' functions, which may block until they are interrupted
-   * @param cancelExecutor runs the callbacks of cancelled futures, and must not wait for a function
+   * @param executor runs user code, which may block
    * @param onCompletion runs on any thread when a call has ended, and must lead to {@link #advance}
    */
-  public CallDispatcher(Executor callExecutor, Executor cancelExecutor, Runnable onCompletion) {
-    this.callExecutor = callExecutor;
-    this.cancelExecutor = cancelExecutor;
+  public CallDispatcher(Executor executor, Runnable onCompletion) {
+    this.executor = executor;
     this.onCompletion = onCompletion;
   }
 
@@ -40,8 +37,7 @@ public final class CallDispatcher {
         || stages.isEmpty()
         || stages.getFirst().getQueue().getVersion() != queues.getFirst().getVersion()) {
       cancelCalls();
-      queues.forEach(
-          queue -> stages.add(new StageCalls(queue, callExecutor, cancelExecutor, onCompletion)));
+      queues.forEach(queue -> stages.add(new StageCalls(queue, executor, onCompletion)));
     }
     for (int index = 0; index < queues.size(); index++) {
       stages.get(index).setQueue(queues.get(index));

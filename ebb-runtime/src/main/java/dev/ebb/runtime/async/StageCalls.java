@@ -41,8 +41,7 @@ final class StageCalls {
     }
   }
 
-  private final Executor callExecutor;
-  private final Executor cancelExecutor;
+  private final Executor executor;
   private final Runnable onCompletion;
   private final Queue<Result> completions = new ConcurrentLinkedQueue<>();
   private final SequencedMap<Long, Call> runningByIndex = new LinkedHashMap<>();
@@ -52,6 +51,9 @@ final class StageCalls {
   /** The calls that have timed out, and whose function has not returned. */
   private final List<RunningCall> overdue = new ArrayList<>();
 
+  /** The calls of {@link #runningByIndex} that wait for an overdue one's return. */
+  private final ArrayDeque<Call> unsubmitted = new ArrayDeque<>();
+
   private CallQueue queue;
   private long nextIndex;
   private long retainedBytes;
@@ -59,11 +61,9 @@ final class StageCalls {
   private long periodStartCount;
   private long previousStartCount;
 
-  StageCalls(
-      CallQueue queue, Executor callExecutor, Executor cancelExecutor, Runnable onCompletion) {
+  StageCalls(CallQueue queue, Executor executor, Runnable onCompletion) {
     this.queue = queue;
-    this.callExecutor = callExecutor;
-    this.cancelExecutor = cancelExecutor;
+    this.executor = executor;
     this.onCompletion = onCompletion;
   }
 
@@ -84,17 +84,9 @@ final class StageCalls {
     overdue.removeIf(RunningCall::hasReturned);
     while (getNextTimeoutMs() <= nowMs) {
       Map.Entry<Long, Call> oldest = runningByIndex.firstEntry();
-      var timeout =
-          new TimeoutException(
-              "the call had no result after " + queue.getOperation().timeoutMs() + " ms");
-      finishCall(Result.ofFailure(oldest.getKey(), timeout));
-      RunningCall running = oldest.getValue().running;
-      cancelExecutor.execute(running::cancel);
-      if (!running.hasReturned()) {
-        overdue.add(running);
-        running.whenReturned(onCompletion);
-      }
+      finishCall(Result.ofFailure(oldest.getKey(), timeOutCall(oldest.getValue())));
     }
+    submitCalls();
   }
 
   /** See {@link CallDispatcher#advance}. */
@@ -150,12 +142,38 @@ final class StageCalls {
   }
 
   void cancelCalls() {
-    runningByIndex.values().forEach(call -> cancelExecutor.execute(call.running::cancel));
+    runningByIndex.values().forEach(call -> executor.execute(call.running::cancel));
     runningByIndex.clear();
+    unsubmitted.clear();
+  }
+
+  private TimeoutException timeOutCall(Call call) {
+    long timeoutMs = queue.getOperation().timeoutMs();
+    if (unsubmitted.remove(call)) {
+      return new TimeoutException(
+          "the call did not start within %d ms, since %d timed-out calls have not returned"
+              .formatted(timeoutMs, overdue.size()));
+    }
+    executor.execute(call.running::cancel);
+    if (!call.running.hasReturned()) {
+      overdue.add(call.running);
+      call.running.whenReturned(onCompletion);
+    }
+    return new TimeoutException("the call had no result after " + timeoutMs + " ms");
+  }
+
+  private void submitCalls() {
+    while (!unsubmitted.isEmpty()
+        && runningByIndex.size() - unsubmitted.size() + overdue.size()
+            < queue.getOperation().capacity()) {
+      executor.execute(unsubmitted.removeFirst().running::start);
+    }
   }
 
   private boolean isSaturated() {
-    return runningByIndex.size() + overdue.size() >= queue.getOperation().capacity()
+    int capacity = queue.getOperation().capacity();
+    // If only overdue calls are left, records time out without a call, so the stage does not stall.
+    return runningByIndex.size() + (overdue.size() < capacity ? overdue.size() : 0) >= capacity
         || nextIndex - queue.getFirstIndex() >= MAX_INDEX_SPAN
         || retainedBytes >= MAX_RETAINED_BYTES;
   }
@@ -167,7 +185,8 @@ final class StageCalls {
     unreleasedByKeyHash.computeIfAbsent(request.keyHash(), _ -> new ArrayDeque<>(1)).add(call);
     retainedBytes += request.sizeBytes();
     periodStartCount++;
-    callExecutor.execute(running::start);
+    unsubmitted.add(call);
+    submitCalls();
   }
 
   /** Any thread may call it. */

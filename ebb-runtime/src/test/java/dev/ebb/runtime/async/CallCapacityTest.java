@@ -14,27 +14,27 @@ class CallCapacityTest {
   private static final int CAPACITY = 3;
   private static final long TIMEOUT_MS = 100;
 
-  /** The functions that have not returned. */
-  private final List<Runnable> functions = new ArrayList<>();
+  /** The functions that have not returned, and the cancellations. */
+  private final List<Runnable> actions = new ArrayList<>();
 
   private int wakeupCount;
 
   @Test
   void countsATimedOutCallUntilItsFunctionHasReturned() {
-    var dispatcher = new CallDispatcher(functions::add, Runnable::run, () -> wakeupCount++);
+    var dispatcher = new CallDispatcher(actions::add, () -> wakeupCount++);
     dispatcher.setQueues(List.of(new EndlessQueue()));
 
     for (long timeMs = 0; timeMs <= 10 * TIMEOUT_MS; timeMs += TIMEOUT_MS) {
       dispatcher.advance(Long.MAX_VALUE, timeMs);
     }
-    assertThat(functions).hasSize(CAPACITY);
-    assertThat(dispatcher.takeResults().getFirst().results()).hasSize(CAPACITY);
+    assertThat(actions).as("a function and a cancellation per call").hasSize(2 * CAPACITY);
+    assertThat(dispatcher.takeResults().getFirst().results()).hasSize(10 * CAPACITY);
 
-    functions.removeFirst().run();
+    actions.removeFirst().run();
     assertThat(wakeupCount).isOne();
     assertThat(dispatcher.hasCompletions()).isTrue();
-    dispatcher.advance(Long.MAX_VALUE, 11 * TIMEOUT_MS);
-    assertThat(functions).hasSize(CAPACITY);
+    dispatcher.advance(Long.MAX_VALUE, 10 * TIMEOUT_MS + 1);
+    assertThat(actions).hasSize(2 * CAPACITY);
   }
 
   private static final class EndlessQueue implements CallQueue {

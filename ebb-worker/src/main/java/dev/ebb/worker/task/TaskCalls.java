@@ -11,10 +11,7 @@ import dev.ebb.worker.input.Inbox;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,11 +42,7 @@ final class TaskCalls {
     this.binding = binding;
     loop = services.loop();
     isEnabled = services.mayCallServices();
-    dispatcher =
-        new CallDispatcher(
-            call -> runOffLoop(loop::offloadInterruptibly, call),
-            cancel -> runOffLoop(loop::offload, cancel),
-            this::queueAdvance);
+    dispatcher = new CallDispatcher(this::runOffLoop, this::queueAdvance);
   }
 
   /** Starts the calls that can start, and collects the results. */
@@ -127,10 +120,9 @@ final class TaskCalls {
     }
   }
 
-  private void runOffLoop(
-      Function<Callable<Boolean>, CompletableFuture<Boolean>> offload, Runnable action) {
+  private void runOffLoop(Runnable action) {
     loop.whenSucceeded(
-        offload.apply(
+        loop.offload(
             () -> {
               action.run();
               return true;
