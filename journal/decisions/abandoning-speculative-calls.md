@@ -14,10 +14,21 @@ trial. In each, a record can meet a state that lacks its predecessors or include
 | Run the call on a thread that can be left behind | That thread takes a core until the process ends, can fill the heap, and still holds the live store. |
 | Restart the worker, and remember not to speculate | A failover for valid code |
 | Let each loop read a volatile flag | It would keep the compiler from unrolling and vectorizing. Not measured. |
-| **Let each loop call an empty `MutableCallSite`** | Chosen. It covers all five places, and costs pipelines that never hang almost nothing. |
+| **Let each loop call an empty `MutableCallSite`** | Chosen. It costs pipelines that never hang almost nothing. |
 
 The class loader inserts the call before each backward jump, and at the start of each lambda, since a stream's loop is in the JDK. The watchdog gives the site a target when a speculative call has blocked
 its worker for 2 s. The JVM then discards the compiled loops, and their next iteration throws. A real call on another thread sees the target too, and is not affected.
+
+## The code of an abandoned call serves no real one
+
+**Wrong guess:** that the guide's rule against state in fields made an abandonment harmless. An independent test filled a read-only static table at its first use, in 4 s. A standby's warm-up was abandoned
+halfway, and after a failover half of the outputs were silently wrong. Any library can do the same.
+
+| Option | Judgment |
+| --- | --- |
+| Abandon only methods that write no field and hold no monitor | A reference can come from any getter, so it is a guess. |
+| Wait for the record timeout | Sound, but a minute's stall |
+| **Load the version again, and let the worker's tasks fail over** | Chosen. A new worker or an idle holder has no tasks, and only loses its compiled code. Any other rejoins once per version. |
 
 ## Cost
 
@@ -36,5 +47,4 @@ then its reads no longer overlap. That throughput was not measured. 8,944 classe
 ## Limits
 
 - A loop within one method of the JDK, or in a method of over 16 KiB, has no check. The record timeout then applies as to a real call.
-- An abandoned call can leave an object in a field half built. The guide forbids state in fields, and a class initializer is never abandoned. Loading the version again would close that gap, but running tasks share decoded objects with it.
-- A deploy runs the current version first, and skips a block on which that fails. The next version's own endless loop is still refused at the record timeout.
+- A deploy's comparison of keys is not abandoned, since that would make every worker fail over for a call that is only slow. Code that loops there ends its worker at the record timeout, and needs `--allow-key-change`.

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
@@ -41,6 +42,7 @@ public final class PipelineVersions {
       new TreeMap<>();
   private final Map<Integer, Long> senderUseNanosByVersion = new HashMap<>();
   private final Set<Integer> unloadableVersions = ConcurrentHashMap.newKeySet();
+  private final Set<Integer> abandonedVersions = new HashSet<>();
   private final int coreCount;
   private Deployment current;
   private Set<Integer> promptSenders;
@@ -88,15 +90,31 @@ public final class PipelineVersions {
    * null.
    */
   public @Nullable Topology findTopology(int version, int coreIndex) {
+    discardAbandonedCode();
     CompletableFuture<LoadedPipeline> load = loadsByVersion.get(version);
     if (load == null) {
       Deployment latest = current;
       addLoad(version, loop.offload(() -> loadVersion(latest, version)));
       return null;
     }
-    return load.state() == Future.State.SUCCESS
-        ? load.resultNow().topologies().get(coreIndex)
-        : null;
+    if (load.state() != Future.State.SUCCESS) {
+      return null;
+    }
+    Topology topology = load.resultNow().topologies().get(coreIndex);
+    if (abandonedVersions.contains(version)) {
+      topology.graph().disableReadAhead();
+    }
+    return topology;
+  }
+
+  /**
+   * Releases each version in which a speculative call was abandoned, and returns whether there was
+   * one. Its next load does not read ahead.
+   */
+  public boolean discardAbandonedCode() {
+    return loadsByVersion
+        .entrySet()
+        .removeIf(entry -> releaseIfAbandoned(entry.getKey(), entry.getValue()));
   }
 
   /** Like {@link #findTopology}, for a version that no task of this worker needs to run. */
@@ -151,6 +169,18 @@ public final class PipelineVersions {
             .values();
     released.forEach(this::releaseLoad);
     released.clear();
+  }
+
+  private boolean releaseIfAbandoned(int version, CompletableFuture<LoadedPipeline> load) {
+    if (load.state() != Future.State.SUCCESS
+        || load.resultNow().topologies().stream()
+            .noneMatch(each -> each.graph().hasAbandonedCall())) {
+      return false;
+    }
+    LOG.warn("Loading version {} again, since one of its speculative calls was abandoned", version);
+    abandonedVersions.add(version);
+    releaseLoad(load);
+    return true;
   }
 
   private void addLoad(int version, CompletableFuture<LoadedPipeline> load) {

@@ -3,7 +3,10 @@ package dev.ebb.deploy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.ebb.api.Pipeline;
 import dev.ebb.runtime.graph.Speculation;
+import dev.ebb.runtime.graph.StageGraph;
+import dev.ebb.runtime.graph.Topology;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
@@ -26,11 +29,6 @@ class LoopChecksTest {
       import java.util.stream.*;
 
       public class Definition implements BiFunction<String, CountDownLatch, Long> {
-        static class Table {
-          static long sum;
-          static { for (int index = 0; index < 10; index++) sum += index; }
-        }
-
         public Long apply(String kind, CountDownLatch started) {
           long count = 0;
           switch (kind) {
@@ -45,7 +43,6 @@ class LoopChecksTest {
                 try { while (count != 1) count += 2; } catch (Throwable ignored) { count = 0; }
               }
             }
-            case "initializer" -> count = Table.sum;
             default -> { for (int index = 0; index < 10; index++) count += index; }
           }
           return count;
@@ -56,6 +53,7 @@ class LoopChecksTest {
   private static RewritingClassLoader classLoader;
   private static BiFunction<String, CountDownLatch, Long> function;
 
+  private final StageGraph graph = createGraph();
   private final CountDownLatch started = new CountDownLatch(1);
 
   @BeforeAll
@@ -79,7 +77,7 @@ class LoopChecksTest {
     CompletableFuture<Long> call =
         CompletableFuture.supplyAsync(
             () -> {
-              try (var _ = Speculation.begin()) {
+              try (var _ = Speculation.begin(graph)) {
                 return function.apply(kind, started);
               }
             },
@@ -89,19 +87,26 @@ class LoopChecksTest {
     Speculation.abandonAll();
 
     assertThatThrownBy(call::join).hasCauseInstanceOf(Speculation.AbandonedError.class);
+    assertThat(graph.hasAbandonedCall()).isTrue();
   }
 
   @Test
-  void leavesOtherThreadsLaterCallsAndClassInitializersAlone() {
-    try (var speculation = Speculation.begin()) {
+  void leavesOtherThreadsAndLaterCallsAlone() {
+    try (var speculation = Speculation.begin(graph)) {
       speculation.abandon();
 
       assertThat(CompletableFuture.supplyAsync(() -> function.apply("sum", started)).join())
           .isEqualTo(45);
-      assertThat(function.apply("initializer", started)).isEqualTo(45);
+      assertThat(graph.hasAbandonedCall()).isFalse();
       assertThatThrownBy(() -> function.apply("sum", started))
           .isInstanceOf(Speculation.AbandonedError.class);
     }
     assertThat(function.apply("sum", started)).isEqualTo(45);
+  }
+
+  private static StageGraph createGraph() {
+    var pipeline = new Pipeline();
+    pipeline.readFrom("in").sinkTo("out", message -> message);
+    return Topology.createFirst(pipeline.getStages(), true, 1).graph();
   }
 }

@@ -18,6 +18,7 @@ import dev.ebb.cluster.io.Network;
 import dev.ebb.cluster.metadata.Command;
 import dev.ebb.cluster.metadata.Member;
 import dev.ebb.deploy.PipelineVersions;
+import dev.ebb.runtime.graph.Speculation;
 import dev.ebb.runtime.operator.UserCode;
 import dev.ebb.state.engine.StateEngine;
 import dev.ebb.worker.external.ExternalValueCache;
@@ -344,6 +345,10 @@ public final class Worker implements AutoCloseable {
 
   /** The error may have interrupted any update, so nothing but the report follows it. */
   private void reportCrash(ScheduledTask task, Throwable error) {
+    if (error instanceof Speculation.AbandonedError) {
+      closeAndRejoin(); // No record is at fault, but the tasks need another instance of their code.
+      return;
+    }
     watchdog.recordCallFailure();
     var failure = CallFailure.ofError(task.getId(), task.getCallGuard(), error);
     // The command fences this worker, which joins again unless the JVM or the engine is at fault.

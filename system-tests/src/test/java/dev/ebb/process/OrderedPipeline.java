@@ -16,6 +16,9 @@ public final class OrderedPipeline implements PipelineDefinition {
   private static final ValueState.Descriptor<Long> COUNT =
       new ValueState.Descriptor<>("count", Codecs.LONG, 0L);
 
+  /** Stands for a static table that an abandoned call has left half built. */
+  private static boolean isInCall;
+
   @Override
   public String getName() {
     return "ordered";
@@ -35,10 +38,13 @@ public final class OrderedPipeline implements PipelineDefinition {
   private static void checkLine(String line, KeyedContext<String, String> context) {
     long sequence = Long.parseLong(line.split(" ", -1)[1]);
     long count = context.getState(COUNT).get();
+    boolean wasAbandoned = isInCall;
+    isInCall = true;
     while (sequence != count) {
       Thread.onSpinWait();
     }
+    isInCall = wasAbandoned;
     context.getState(COUNT).set(count + 1);
-    context.emit(line);
+    context.emit(wasAbandoned ? "half built" : line);
   }
 }

@@ -68,7 +68,12 @@ class WarmUpIT {
         var sender = Executors.newSingleThreadScheduledExecutor()) {
       sender.scheduleWithFixedDelay(() -> sendLines(producer), 0, 50, TimeUnit.MILLISECONDS);
       ebb.runEbb(
-          "deploy", "--pipeline=ordered", jarOption, "--param=version=2", ebb.getUrlOption());
+          "deploy",
+          "--pipeline=ordered",
+          jarOption,
+          "--param=version=2",
+          "--allow-key-change",
+          ebb.getUrlOption());
       ebb.runEbb("scale", "3", ebb.getUrlOption());
       await()
           .atMost(EbbProcesses.TIMEOUT)
@@ -76,6 +81,8 @@ class WarmUpIT {
     }
 
     waitForAllCopies();
+    assertThat(ebb.readLines("copies", "test", _ -> true))
+        .noneMatch(line -> line.equals("half built"));
     assertThat(readLogs()).doesNotContain("record timeout", "TimeoutException");
   }
 

@@ -57,8 +57,7 @@ public final class WarmUpRun implements Cancellable {
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
 
   private final NettyEventLoop loop = new NettyEventLoop(LOOP_NAME, this::handleFailure);
-  private final Speculation speculation =
-      Speculation.begin(thread -> thread.getName().startsWith(LOOP_NAME));
+  private final Speculation speculation;
   private final PrivateCluster cluster;
   private final Path directory;
   private final ObjectStore realStore;
@@ -67,9 +66,17 @@ public final class WarmUpRun implements Cancellable {
   private long recordCount;
 
   private WarmUpRun(
-      Path directory, ObjectStore realStore, NodeCredentials credentials, boolean isSingleMachine) {
+      List<Topology> topologies,
+      Path directory,
+      ObjectStore realStore,
+      NodeCredentials credentials,
+      boolean isSingleMachine) {
     this.directory = directory;
     this.realStore = realStore;
+    speculation =
+        Speculation.begin(
+            topologies.stream().map(Topology::graph).toList(),
+            thread -> thread.getName().startsWith(LOOP_NAME));
     cluster = new PrivateCluster(loop, credentials, isSingleMachine);
   }
 
@@ -83,6 +90,7 @@ public final class WarmUpRun implements Cancellable {
       ThreadLogFilter.discardOutput(LOOP_NAME);
       var run =
           new WarmUpRun(
+              topologies,
               directory.resolve("run-" + runCount.incrementAndGet()),
               store,
               credentials,

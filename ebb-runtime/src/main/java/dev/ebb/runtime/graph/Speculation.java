@@ -5,6 +5,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.lang.invoke.MutableCallSite;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
@@ -29,25 +30,27 @@ public final class Speculation implements AutoCloseable {
 
   /** Ends an abandoned call. */
   public static final class AbandonedError extends Error {
-    private AbandonedError() {
+    public AbandonedError() {
       super("the speculative call did not return in time");
     }
   }
 
+  private final List<StageGraph> graphs;
   private final Predicate<Thread> isParticipant;
   private volatile boolean isAbandoned;
 
-  private Speculation(Predicate<Thread> isParticipant) {
+  private Speculation(List<StageGraph> graphs, Predicate<Thread> isParticipant) {
+    this.graphs = graphs;
     this.isParticipant = isParticipant;
   }
 
   /** Begins a speculation of the calling thread. */
-  public static Speculation begin() {
-    return begin(Thread.currentThread()::equals);
+  public static Speculation begin(StageGraph graph) {
+    return begin(List.of(graph), Thread.currentThread()::equals);
   }
 
-  public static Speculation begin(Predicate<Thread> isParticipant) {
-    var speculation = new Speculation(isParticipant);
+  public static Speculation begin(List<StageGraph> graphs, Predicate<Thread> isParticipant) {
+    var speculation = new Speculation(graphs, isParticipant);
     RUNNING.add(speculation);
     return speculation;
   }
@@ -79,10 +82,6 @@ public final class Speculation implements AutoCloseable {
     }
   }
 
-  public boolean isAbandoned() {
-    return isAbandoned;
-  }
-
   @Override
   public void close() {
     RUNNING.remove(this);
@@ -95,17 +94,12 @@ public final class Speculation implements AutoCloseable {
         setCheck(NO_CHECK);
       }
     }
-    Thread thread = Thread.currentThread();
-    if (RUNNING.stream().anyMatch(each -> each.isAbandoned && each.isParticipant.test(thread))
-        && !isInitializingClass()) {
-      throw new AbandonedError();
+    for (Speculation each : RUNNING) {
+      if (each.isAbandoned && each.isParticipant.test(Thread.currentThread())) {
+        each.graphs.forEach(StageGraph::recordAbandonedCall);
+        throw new AbandonedError();
+      }
     }
-  }
-
-  /** A class whose initializer has thrown would stay unusable, also for real calls. */
-  private static boolean isInitializingClass() {
-    return StackWalker.getInstance()
-        .walk(frames -> frames.anyMatch(frame -> frame.getMethodName().equals("<clinit>")));
   }
 
   private static void setCheck(MethodHandle check) {

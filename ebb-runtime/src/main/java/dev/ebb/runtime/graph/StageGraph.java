@@ -32,6 +32,7 @@ public final class StageGraph {
   final @Nullable ClassLoader classLoader = ClassLoaderScope.getCurrentLoader();
 
   private volatile boolean mayReadAhead = true;
+  private volatile boolean hasAbandonedCall;
 
   /** A chain that has a stage of {@code known} gets its number there. */
   StageGraph(
@@ -75,6 +76,18 @@ public final class StageGraph {
   /** Records that this code hangs or throws an error if it runs ahead of its state. */
   public void disableReadAhead() {
     mayReadAhead = false;
+  }
+
+  /**
+   * Returns whether a {@link Speculation} has ended a call of this instance. That call may have
+   * left an object half built, so no real call may follow.
+   */
+  public boolean hasAbandonedCall() {
+    return hasAbandonedCall;
+  }
+
+  void recordAbandonedCall() {
+    hasAbandonedCall = true;
   }
 
   public List<Stage> getStages() {

@@ -12,16 +12,15 @@ public final class ReadAhead {
   private ReadAhead() {}
 
   /**
-   * Runs {@code calls} of {@code graph}'s stages to start their remote reads. If one hangs or
-   * throws an error, {@code undoCall} runs, and the graph no longer reads ahead. If the record is
-   * at fault, its real call fails too.
+   * Runs {@code calls} of {@code graph}'s stages to start their remote reads. If one throws an
+   * error, {@code undoCall} runs, and the graph no longer reads ahead. If the record is at fault,
+   * its real call fails too.
+   *
+   * @throws Speculation.AbandonedError if a call was abandoned, also if it has caught that error
    */
   public static void runCalls(StageGraph graph, Runnable calls, Runnable undoCall) {
-    try (var speculation = Speculation.begin()) {
+    try (var _ = Speculation.begin(graph)) {
       calls.run();
-      if (speculation.isAbandoned()) {
-        graph.disableReadAhead(); // The call has caught the error, or was only slow.
-      }
     } catch (Error e) {
       if (!isHarmless(e)) {
         throw e;
@@ -31,6 +30,9 @@ public final class ReadAhead {
       LOG.warn(
           "Remote reads no longer overlap, since a call failed when it ran ahead of its state",
           UserCode.copyFailure(e));
+    }
+    if (graph.hasAbandonedCall()) {
+      throw new Speculation.AbandonedError();
     }
   }
 

@@ -97,7 +97,11 @@ final class ChainWarmUps {
       LOG.warn("Cannot warm up the standby of {}", task, UserCode.copyFailure(failure));
       if (TrialRun.hasCorruptedWorker(failure)) {
         onCorrupted.run();
+        return;
       }
+    }
+    if (services.versions().discardAbandonedCode() && !table.isEmpty()) {
+      onCorrupted.run(); // The tasks of other chains share the classes of the abandoned call.
     }
   }
 

@@ -4,7 +4,6 @@ import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.deploy.LoadedPipeline;
 import dev.ebb.deploy.PipelineVersions;
-import dev.ebb.runtime.graph.Speculation;
 import dev.ebb.runtime.graph.Topology;
 import dev.ebb.state.TaskStore;
 import dev.ebb.worker.format.Block;
@@ -115,7 +114,7 @@ public final class KeyComparison {
     }
     TaskStore store = job.task.getStore();
     Map<Integer, Set<String>> currentKeys;
-    try (var _ = Speculation.begin()) {
+    try {
       currentKeys = TrialRun.callOnStore(store, job.current::traceRecord);
     } catch (Throwable e) {
       if (TrialRun.hasCorruptedWorker(e)) {

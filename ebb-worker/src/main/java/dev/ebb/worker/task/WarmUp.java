@@ -4,6 +4,7 @@ import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.deploy.LoadedPipeline;
 import dev.ebb.runtime.graph.Speculation;
+import dev.ebb.runtime.graph.StageGraph;
 import dev.ebb.runtime.graph.Topology;
 import dev.ebb.runtime.keyed.TaskState;
 import dev.ebb.runtime.operator.CallGuard;
@@ -37,7 +38,12 @@ public final class WarmUp {
   private record Code(int chain, int coreIndex) {}
 
   private record Job(
-      Code code, TaskStore store, Lookahead lookahead, Block block, BooleanSupplier isCancelled) {}
+      Code code,
+      StageGraph graph,
+      TaskStore store,
+      Lookahead lookahead,
+      Block block,
+      BooleanSupplier isCancelled) {}
 
   private final TaskServices services;
   private final Map<Code, Long> recordCounts = new HashMap<>();
@@ -86,7 +92,7 @@ public final class WarmUp {
     var warmUp = new WarmUp(services);
     for (int coreIndex = 0; coreIndex < services.versions().getCoreCount(); coreIndex++) {
       Topology topology = services.versions().findTopology(sample.version(), coreIndex);
-      if (topology != null) {
+      if (topology != null && topology.graph().mayReadAhead()) {
         warmUp.addJob(task, coreIndex, topology, store, sample, isCancelled);
       }
     }
@@ -108,7 +114,13 @@ public final class WarmUp {
     state.enableStackProbe();
     var lookahead = new Lookahead(task, services, topology, state, new CallGuard(Runnable::run));
     jobs.add(
-        new Job(new Code(task.chain(), coreIndex), store, lookahead, sample.block(), isCancelled));
+        new Job(
+            new Code(task.chain(), coreIndex),
+            topology.graph(),
+            store,
+            lookahead,
+            sample.block(),
+            isCancelled));
     if (jobs.size() == 1) {
       services.loop().schedule(Duration.ZERO, this::runTimeSlice);
     }
@@ -130,7 +142,7 @@ public final class WarmUp {
       recordCounts.merge(
           job.code, Math.max(job.block.countRecords(), MIN_BLOCK_RECORDS), Long::sum);
     }
-    try (var _ = Speculation.begin()) {
+    try (var _ = Speculation.begin(job.graph)) {
       TrialRun.callOnStore(
           job.store,
           () -> {
@@ -139,14 +151,17 @@ public final class WarmUp {
             }
             return true;
           });
-    } catch (Speculation.AbandonedError _) {
+    } catch (Throwable e) {
+      if (!job.graph.hasAbandonedCall() || TrialRun.hasCorruptedWorker(e)) {
+        jobs.clear();
+        completion.completeExceptionally(e);
+        return;
+      }
+    }
+    if (job.graph.hasAbandonedCall()) {
       // The sample does not follow the state, so that is no fault of the code.
       jobs.clear();
       completion.complete(null);
-      return;
-    } catch (Throwable e) {
-      jobs.clear();
-      completion.completeExceptionally(e);
       return;
     }
     long elapsedNanos = Math.max(loop.getNanoTime() - startNanos, TIME_SLICE_NANOS / 4);

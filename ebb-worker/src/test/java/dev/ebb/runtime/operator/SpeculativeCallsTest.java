@@ -2,6 +2,7 @@ package dev.ebb.runtime.operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.ebb.api.Format;
 import dev.ebb.api.KeyType;
@@ -39,7 +40,7 @@ class SpeculativeCallsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"error", "heap", "emit", "loop"})
+  @ValueSource(strings = {"error", "heap", "emit"})
   void blamesNoRecordForACallThatFailsAheadOfItsState(String failure) {
     var isOpen = new ValueState.Descriptor<>("is-open", Codecs.BOOLEAN, false);
     var calls = new ArrayList<String>();
@@ -74,14 +75,29 @@ class SpeculativeCallsTest {
     assertThat(task.deadLetters).isEmpty();
   }
 
+  @Test
+  void makesNoRealCallAfterAnAbandonedOneThatCatchesItsError() {
+    var pipeline = new Pipeline();
+    SingleTask.readWords(pipeline)
+        .keyBy(word -> word, KeyType.STRING)
+        .map(
+            "read",
+            word -> {
+              stallFirstCall(word);
+              Speculation.abandonAll();
+              return catchThrowable(Speculation::checkLoop).toString();
+            },
+            Codecs.STRING)
+        .sinkTo("out", Format.TEXT::toMessage);
+    task = new SingleTask(pipeline);
+
+    assertThatThrownBy(() -> task.runWords(1, "a", "b"))
+        .isInstanceOf(Speculation.AbandonedError.class);
+  }
+
   private static void failCall(String failure, KeyedContext<String, String> context) {
     while (failure.equals("emit")) {
       context.emit("x".repeat(100_000));
-    }
-    if (failure.equals("loop")) {
-      Speculation.abandonAll();
-      assertThatThrownBy(Speculation::checkLoop).isInstanceOf(Speculation.AbandonedError.class);
-      return; // Code can catch the error.
     }
     Error error = failure.equals("heap") ? new OutOfMemoryError() : new Error("not open");
     // This class is in a package of the engine.
