@@ -1,6 +1,7 @@
 package dev.ebb.deploy;
 
 import dev.ebb.api.Pipeline;
+import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.io.ObjectStore;
 import dev.ebb.cluster.metadata.Deployment;
 import dev.ebb.cluster.metadata.Layout;
@@ -139,15 +140,25 @@ public record PipelineSource(
     try (var classLoader = new InspectionClassLoader(jar);
         var _ = new ClassLoaderScope(classLoader)) {
       Pipeline pipeline = JarLoader.definePipeline(classLoader, pipelineName, recording);
-      Layout base = predecessor.layout();
+      Layout stored = predecessor.layout();
+      // A new cluster has the latest level, which this process has not adopted yet.
+      Layout base =
+          previous == null
+              ? stored
+              : stored.withCodecRules(
+                  stored.codecRules().selectSuccessor(stored.storesRecordMaps()));
       if (isNew) {
         CodecValidator.validateStages(pipeline.getStages());
       }
+      Revision revision = previous == null ? Revision.LATEST : Revision.getCurrent();
       Topology topology =
           base.callInForm(
               base.version(),
               () ->
-                  Topology.createSuccessor(pipeline.getStages(), isChainingEnabled, base, counts));
+                  revision.call(
+                      () ->
+                          Topology.createSuccessor(
+                              pipeline.getStages(), isChainingEnabled, base, counts)));
       upgrade = FormUpgrade.describe(base, topology, Files.readAllBytes(jar));
       formats = predecessor.formatCheck().apply(topology);
       selectorChanges = predecessor.selectorCheck().apply(topology);

@@ -3,6 +3,7 @@ package dev.ebb.api.codec;
 import static dev.ebb.api.codec.FunctionCodec.ofPart;
 import static dev.ebb.api.codec.FunctionCodec.ofParts;
 
+import dev.ebb.api.compat.CodecRules;
 import dev.ebb.api.compat.ReplayRules;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -282,7 +283,7 @@ public record BuiltInType(
   private static int findInitialFlags(Pattern pattern) {
     if (!INLINE_FLAGS.matcher(pattern.pattern()).find()
         || KeyEncoding.isActive()
-        || ReplayRules.LOSSY_BUILT_INS.isActive()) {
+        || CodecRules.follows(ReplayRules.LOSSY_BUILT_INS)) {
       return pattern.flags();
     }
     var bytes = new ByteArrayOutputStream();

@@ -1,5 +1,6 @@
 package dev.ebb.api.codec;
 
+import dev.ebb.api.compat.CodecRules;
 import dev.ebb.api.compat.ReplayRules;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -176,6 +177,7 @@ record ContainerContent(
     if (comparesKeys
         && (objects.cycleCount != previousCycleCount
             || (objects.reachedCycleCount != previousReachedCount
+                && !CodecRules.follows(ReplayRules.UNCHECKED_INDIRECT_CYCLES)
                 && dependsOnOtherObjects(getKey(item))))) {
       // The decoder would hash or compare an object whose fields are not set yet.
       throw new UnsupportedTypeException(path, "an element or a key is part of a cycle");

@@ -1,5 +1,6 @@
 package dev.ebb.api.codec;
 
+import dev.ebb.api.compat.CodecRules;
 import dev.ebb.api.compat.ReplayRules;
 import java.lang.reflect.Modifier;
 import java.util.ArrayDeque;
@@ -142,7 +143,7 @@ enum ContainerKind {
       }
     }
     return IS_OTHER_MODIFIABLE.get(container.getClass())
-        && !ReplayRules.DUPLICATED_CONCURRENT_OBJECTS.isActive();
+        && !CodecRules.follows(ReplayRules.DUPLICATED_CONCURRENT_OBJECTS);
   }
 
   /** Returns the kind in a key, which is the same for all containers that can be equal. */

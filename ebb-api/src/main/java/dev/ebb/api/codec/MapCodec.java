@@ -1,5 +1,6 @@
 package dev.ebb.api.codec;
 
+import dev.ebb.api.compat.CodecRules;
 import dev.ebb.api.compat.ReplayRules;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -49,7 +50,7 @@ record MapCodec<K, V>(
         encoder.objects != null
             && encoder.objects.isSharing
             && hasObjectKeys.get()
-            && !ReplayRules.MISCOUNTED_MAP_KEYS.isActive();
+            && !CodecRules.follows(ReplayRules.MISCOUNTED_MAP_KEYS);
     MapHeader.writeHeader(entries.size(), sharesKeys, encoder);
     for (EncodedEntry<K, V> entry : entries) {
       if (sharesKeys) {
@@ -83,7 +84,7 @@ record MapCodec<K, V>(
     return path != null
         && map.getClass() != HashMap.class
         && map.getClass() != MAP_OF_CLASS
-        && !ReplayRules.RESORTED_RECORD_MAPS.isActive()
+        && !CodecRules.follows(ReplayRules.RESORTED_RECORD_MAPS)
         && !KeyEncoding.isActive()
         && ContainerKind.hasOrder(map, path);
   }

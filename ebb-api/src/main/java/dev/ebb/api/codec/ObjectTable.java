@@ -1,5 +1,6 @@
 package dev.ebb.api.codec;
 
+import dev.ebb.api.compat.CodecRules;
 import dev.ebb.api.compat.ReplayRules;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -194,7 +195,7 @@ final class ObjectTable {
 
   /** Refuses the second use of a mutable object whose encoding has no room for a reference. */
   void requireSingleUse(Object value, String path) {
-    if (!isSharing || ReplayRules.DUPLICATED_CONCURRENT_OBJECTS.isActive()) {
+    if (!isSharing || CodecRules.follows(ReplayRules.DUPLICATED_CONCURRENT_OBJECTS)) {
       return;
     }
     if (unshareableObjects == null) {

@@ -3,6 +3,7 @@ package dev.ebb.api.codec;
 import static dev.ebb.api.codec.FunctionCodec.ofPart;
 import static dev.ebb.api.codec.FunctionCodec.ofParts;
 
+import dev.ebb.api.compat.CodecRules;
 import dev.ebb.api.compat.ReplayRules;
 import java.time.Duration;
 import java.time.Instant;
@@ -84,7 +85,7 @@ final class TimeCodecs {
   static String formatZone(TimeZone zone) {
     TimeZone decoded = TimeZone.getTimeZone(zone.getID());
     if (!(decoded.getID().equals(zone.getID()) && decoded.hasSameRules(zone))
-        && !ReplayRules.LOSSY_BUILT_INS.isActive()) {
+        && !CodecRules.follows(ReplayRules.LOSSY_BUILT_INS)) {
       throw new UnsupportedTypeException(
           "the time zone " + zone.getID(),
           "its id does not select its rules",
@@ -108,7 +109,7 @@ final class TimeCodecs {
     boolean storesChange =
         changeMs != DEFAULT_GREGORIAN_CHANGE_MS
             && !KeyEncoding.isActive()
-            && !ReplayRules.LOSSY_BUILT_INS.isActive();
+            && !CodecRules.follows(ReplayRules.LOSSY_BUILT_INS);
     Codecs.STRING.encode(formatZone(calendar.getTimeZone()), encoder);
     Primitives.writeBoolean(calendar.isLenient(), encoder);
     if (storesChange) {

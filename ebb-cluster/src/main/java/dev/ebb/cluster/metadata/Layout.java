@@ -1,6 +1,7 @@
 package dev.ebb.cluster.metadata;
 
 import dev.ebb.api.codec.Schema;
+import dev.ebb.api.compat.CodecRules;
 import dev.ebb.api.compat.LegacyForm;
 import dev.ebb.api.compat.Revision;
 import dev.ebb.api.compat.Since;
@@ -11,10 +12,12 @@ import java.util.IntSummaryStatistics;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  *     this one has it
  * @param outlines by the index of each stage that is not removed; empty if an earlier release
  *     deployed the version
+ * @param codecRules null stands for {@link CodecRules#FOURTH_RELEASE}
  */
 public record Layout(
     int version,
@@ -35,16 +39,29 @@ public record Layout(
     List<Link> links,
     @Since(Revision.V4) ClassHistory classHistory,
     @Since(Revision.V4) int firstBinaryVersion,
-    @Since(Revision.V4) Map<Integer, StageOutline> outlines) {
+    @Since(Revision.V4) Map<Integer, StageOutline> outlines,
+    @Since(Revision.V5) @Nullable CodecRules codecRules) {
   /** What precedes version 1. */
   public static final Layout EMPTY = new Layout(0, List.of(), List.of(), List.of());
+
+  public Layout {
+    codecRules = Objects.requireNonNullElse(codecRules, CodecRules.FOURTH_RELEASE);
+  }
 
   public Layout(
       int version,
       List<Deployment.ChainDescriptor> chains,
       List<StageDescriptor> stages,
       List<Link> links) {
-    this(version, chains, stages, links, ClassHistory.EMPTY, /* firstBinaryVersion= */ 1, Map.of());
+    this(
+        version,
+        chains,
+        stages,
+        links,
+        ClassHistory.EMPTY,
+        /* firstBinaryVersion= */ 1,
+        Map.of(),
+        CodecRules.LATEST);
   }
 
   /** What a stage keeps between two records. */
@@ -245,30 +262,73 @@ public record Layout(
                 })
             .toList();
     return new Layout(
-        version, resharded, stages, links, classHistory, firstBinaryVersion, outlines);
+        version, resharded, stages, links, classHistory, firstBinaryVersion, outlines, codecRules);
   }
 
   public Layout withStages(List<StageDescriptor> newStages) {
     return new Layout(
-        version, chains, List.copyOf(newStages), links, classHistory, firstBinaryVersion, outlines);
+        version,
+        chains,
+        List.copyOf(newStages),
+        links,
+        classHistory,
+        firstBinaryVersion,
+        outlines,
+        codecRules);
   }
 
   public Layout withOutlines(Map<Integer, StageOutline> newOutlines) {
     return new Layout(
-        version, chains, stages, links, classHistory, firstBinaryVersion, newOutlines);
+        version, chains, stages, links, classHistory, firstBinaryVersion, newOutlines, codecRules);
   }
 
   public Layout withClassHistory(ClassHistory newHistory) {
-    return new Layout(version, chains, stages, links, newHistory, firstBinaryVersion, outlines);
+    return new Layout(
+        version, chains, stages, links, newHistory, firstBinaryVersion, outlines, codecRules);
   }
 
   public Layout withLinks(List<Link> newLinks) {
     return new Layout(
-        version, chains, stages, List.copyOf(newLinks), classHistory, firstBinaryVersion, outlines);
+        version,
+        chains,
+        stages,
+        List.copyOf(newLinks),
+        classHistory,
+        firstBinaryVersion,
+        outlines,
+        codecRules);
   }
 
   public Layout withFirstBinaryVersion(int newFirstVersion) {
-    return new Layout(version, chains, stages, links, classHistory, newFirstVersion, outlines);
+    return new Layout(
+        version, chains, stages, links, classHistory, newFirstVersion, outlines, codecRules);
+  }
+
+  public Layout withCodecRules(CodecRules newRules) {
+    return new Layout(
+        version, chains, stages, links, classHistory, firstBinaryVersion, outlines, newRules);
+  }
+
+  @Override
+  public CodecRules codecRules() {
+    return Objects.requireNonNull(codecRules);
+  }
+
+  /** Returns whether a state or a link has ever had a map that is no {@link Schema.ObjectOf}. */
+  public boolean storesRecordMaps() {
+    return Stream.concat(
+            links.stream().map(Link::records),
+            stages.stream().flatMap(stage -> stage.states.stream()).map(StateDescriptor::values))
+        .flatMap(history -> history.revisions().stream())
+        .anyMatch(revision -> hasRecordMap(revision.schema()));
+  }
+
+  private static boolean hasRecordMap(Schema schema) {
+    return schema.streamParts().filter(Schema.MapOf.class::isInstance).count()
+        > schema
+            .streamParts()
+            .filter(part -> part instanceof Schema.ObjectOf(_, Schema.MapOf _))
+            .count();
   }
 
   /**
@@ -286,10 +346,12 @@ public record Layout(
   }
 
   /**
-   * Returns the result of {@code step}, during which codecs have the form of {@code writerVersion}.
+   * Returns the result of {@code step}, during which codecs have the form of {@code writerVersion},
+   * and this version's {@link #codecRules}.
    */
   public <T extends @Nullable Object> T callInForm(int writerVersion, Supplier<T> step) {
-    return hasLegacyForm(writerVersion) ? LegacyForm.call(step) : step.get();
+    return codecRules()
+        .call(() -> hasLegacyForm(writerVersion) ? LegacyForm.call(step) : step.get());
   }
 
   /** Returns whether the two layouts have the same chains, stages, states, links and schemas. */

@@ -1,6 +1,8 @@
 package dev.ebb.runtime.graph;
 
+import dev.ebb.api.compat.CodecRules;
 import dev.ebb.api.compat.LegacyForm;
+import dev.ebb.api.compat.Revision;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -16,8 +18,11 @@ public final class ProbeTimeout {
   /** Returns nothing, and abandons the thread of {@code call}, after {@link #TIMEOUT}. */
   public static <T> Optional<T> callWithTimeout(Supplier<Optional<T>> call) {
     Supplier<Optional<T>> scopedCall = LegacyForm.isActive() ? () -> LegacyForm.call(call) : call;
+    Revision revision = Revision.getCurrent();
+    CodecRules rules = CodecRules.getCurrent();
     return CompletableFuture.supplyAsync(
-            scopedCall, task -> Thread.ofPlatform().daemon().start(task))
+            () -> rules.call(() -> revision.call(scopedCall)),
+            task -> Thread.ofPlatform().daemon().start(task))
         .completeOnTimeout(Optional.empty(), TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
         .join();
   }

@@ -52,7 +52,8 @@ public record Topology(StageGraph graph, Layout layout) {
     Layout layout =
         new LayoutBuilder(graph, previous)
             .buildLayout(counts)
-            .withFirstBinaryVersion(getFirstBinaryVersionAfter(previous));
+            .withFirstBinaryVersion(getFirstBinaryVersionAfter(previous))
+            .withCodecRules(previous.codecRules());
     var topology = new Topology(graph, layout);
     topology.validateLinks();
     return topology;

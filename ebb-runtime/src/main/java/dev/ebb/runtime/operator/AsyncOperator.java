@@ -242,7 +242,11 @@ final class AsyncOperator extends Operator implements CallQueue {
     Object record = chain.topology.callInForm(() -> decodeRecord(entry));
     try (var _ = chain.topology.enterClassLoader()) {
       return Objects.requireNonNull(
-          operation.function().startCall(record, formatIdempotencyKey(entry)),
+          chain
+              .topology
+              .layout()
+              .codecRules()
+              .call(() -> operation.function().startCall(record, formatIdempotencyKey(entry))),
           "the function returned null");
     }
   }

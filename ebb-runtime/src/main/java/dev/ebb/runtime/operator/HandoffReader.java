@@ -281,7 +281,11 @@ final class HandoffReader implements CallSite {
       if (selector != null && sender.getLinkIndex(sent) == linkIndex) {
         decoder.reset(array, offset, length);
         try (var _ = sender.enterClassLoader()) {
-          Object key = selector.apply(sent.input().codec().decode(decoder));
+          Object key =
+              sender
+                  .layout()
+                  .codecRules()
+                  .call(() -> selector.apply(sent.input().codec().decode(decoder)));
           // The versions have different classes, but a key's encoding cannot change.
           return ownKeyType
               .codec()
