@@ -15,6 +15,8 @@ import dev.ebb.cluster.io.Network;
 import dev.ebb.coordinator.ClusterOverview;
 import dev.ebb.coordinator.ClusterStatus;
 import dev.ebb.gateway.rpc.TopicClient;
+import dev.ebb.worker.forwarding.Forwarder;
+import dev.ebb.worker.forwarding.ForwarderServer;
 import java.net.HttpURLConnection;
 import java.net.URI;
 import java.util.List;
@@ -27,6 +29,7 @@ public final class AdminServer implements AutoCloseable {
   private final Router router;
   private final Function<AdminMessage, CompletableFuture<AdminMessage.Reply>> leader;
   private final TopicClient topicClient;
+  private final ForwarderServer forwarderServer;
   private final HttpServer server;
   private final URI url;
   private final Cancellable workerTracking;
@@ -43,9 +46,12 @@ public final class AdminServer implements AutoCloseable {
     var adminRoutes = new AdminRoutes(leader.andThen(CompletableFuture::join), policy);
     addRoutes(adminRoutes.createRoutes());
     topicClient = new TopicClient(loop, network, coordinators);
+    forwarderServer = new ForwarderServer(loop, network, Forwarder.Kind.HTTP, () -> false);
     addRoutes(
         TopicRoutes.createRoutes(
-            topicClient, request -> adminRoutes.relay(new AdminMessage.Submit(request))));
+            topicClient,
+            forwarderServer,
+            request -> adminRoutes.relay(new AdminMessage.Submit(request))));
     addRoutes(
         new ConnectorRoutes(adminRoutes::relay, topicClient::getTopic, policy).createRoutes());
     addRoutes(List.of(new ProfileRoute(loop, network, coordinators).createRoute()));
@@ -90,6 +96,7 @@ public final class AdminServer implements AutoCloseable {
   @Override
   public void close() {
     workerTracking.cancel();
+    forwarderServer.close();
     server.close();
   }
 }

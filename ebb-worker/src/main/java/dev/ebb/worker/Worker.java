@@ -23,6 +23,7 @@ import dev.ebb.runtime.operator.UserCode;
 import dev.ebb.state.engine.StateEngine;
 import dev.ebb.worker.external.ExternalValueCache;
 import dev.ebb.worker.format.Compression;
+import dev.ebb.worker.forwarding.ForwarderMonitor;
 import dev.ebb.worker.handoff.FlushTransport;
 import dev.ebb.worker.handoff.Handoffs;
 import dev.ebb.worker.migration.Migrations;
@@ -209,6 +210,7 @@ public final class Worker implements AutoCloseable {
     flushTransport.close();
     watermarks.close();
     groupCommit.close();
+    services.taskServices().forwarderMonitor().close();
     services.checkpointStore().close();
     services.stateEngine().close();
     services.background().close();
@@ -262,6 +264,7 @@ public final class Worker implements AutoCloseable {
                 groupCommit::getSlowestReplica),
             this::isIsolated,
             uptime::getUptimeMs,
+            new ForwarderMonitor(loop, network),
             this::addReadyChannel,
             this::requestFlush,
             control::mayBeLoadingTable,

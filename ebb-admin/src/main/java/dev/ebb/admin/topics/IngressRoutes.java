@@ -11,6 +11,7 @@ import dev.ebb.gateway.rpc.RpcException;
 import dev.ebb.gateway.rpc.RpcMessage;
 import dev.ebb.gateway.rpc.TopicClient;
 import dev.ebb.gateway.rpc.TopicWriter;
+import dev.ebb.worker.forwarding.ForwarderServer;
 import dev.ebb.worker.topic.ProducerBatch;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -28,11 +29,13 @@ public final class IngressRoutes {
   static final int MAX_BODY_BYTES = 16 << 20;
 
   private final TopicClient client;
+  private final ForwarderServer forwarderServer;
   private final RestoredProducers restoredProducers;
   private final Semaphore bodyBytes = new Semaphore(4 * MAX_BODY_BYTES);
   private final LineBudget lineBudget = new LineBudget();
 
-  IngressRoutes(TopicClient client) {
+  IngressRoutes(TopicClient client, ForwarderServer forwarderServer) {
+    this.forwarderServer = forwarderServer;
     this.client = client;
     restoredProducers = new RestoredProducers(client);
   }
@@ -44,6 +47,23 @@ public final class IngressRoutes {
   }
 
   Response writeLines(Request request) throws IOException {
+    var query = new QueryParameters(request, Set.of("producer", "sequence", "key", "first_line"));
+    ForwarderServer.Request forwarded =
+        forwarderServer.startRequest(
+            TopicWriter.RequestId.toSenderId(
+                ProducerToken.peekId(query.find("producer")), hashConnection(request)));
+    boolean isRefused = false;
+    try {
+      return admitRequest(request, query);
+    } catch (RpcException failure) {
+      isRefused = failure.isRetriable();
+      throw failure;
+    } finally {
+      forwarded.finish(isRefused);
+    }
+  }
+
+  private Response admitRequest(Request request, QueryParameters query) throws IOException {
     String declaredLength = request.getHeader("Content-Length");
     int reservedBytes =
         declaredLength.isEmpty()
@@ -59,14 +79,13 @@ public final class IngressRoutes {
           request.readBody(
               isSingleValue(request) ? Json.CONTENT_TYPE : CONTENT_TYPE, MAX_BODY_BYTES);
       return Response.createJson(
-          Map.of("records", lineBudget.runReserved(body, () -> writeBody(request, body))));
+          Map.of("records", lineBudget.runReserved(body, () -> writeBody(request, query, body))));
     } finally {
       bodyBytes.release(reservedBytes);
     }
   }
 
-  private int writeBody(Request request, byte[] body) {
-    var query = new QueryParameters(request, Set.of("producer", "sequence", "key", "first_line"));
+  private int writeBody(Request request, QueryParameters query, byte[] body) {
     RpcMessage.Topic topic = TopicRoutes.getInputTopic(client, request.pathSuffix());
     long firstLineNumber =
         query.find("first_line") == null ? 1 : query.getNumber("first_line", Long.MAX_VALUE / 2);
@@ -76,12 +95,9 @@ public final class IngressRoutes {
     var writer =
         new TopicWriter(
             client,
+            forwarderServer.getForwarder(),
             topic,
-            new TopicWriter.RequestId(
-                producer.id(),
-                sequence,
-                Objects.hash(
-                    request.localAddress().toString(), request.remoteAddress().toString())));
+            new TopicWriter.RequestId(producer.id(), sequence, hashConnection(request)));
     var parser = new JsonLines(query.find("key"), client.getWallTimeMs());
     int recordCount =
         isSingleValue(request)
@@ -98,6 +114,10 @@ public final class IngressRoutes {
       writer.flush(fingerprint);
     }
     return recordCount;
+  }
+
+  private static int hashConnection(Request request) {
+    return Objects.hash(request.localAddress().toString(), request.remoteAddress().toString());
   }
 
   private static boolean isSingleValue(Request request) {

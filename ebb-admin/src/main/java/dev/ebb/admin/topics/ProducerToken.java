@@ -1,8 +1,11 @@
 package dev.ebb.admin.topics;
 
+import dev.ebb.worker.topic.ProducerBatch;
 import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
+import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An HTTP producer, as {@code POST /producers} returns it: its id, a checksum, and a hash of its
@@ -11,6 +14,7 @@ import java.util.zip.CRC32C;
  * @param isFromOtherCluster whether another cluster, such as the source of a restore, has issued it
  */
 record ProducerToken(long id, boolean isFromOtherCluster) {
+  private static final Pattern FORMAT = Pattern.compile("[0-7][0-9a-f]{31}");
   private static final int ID_DIGITS = 16;
   private static final int CHECKSUM_END = ID_DIGITS + 8;
 
@@ -19,9 +23,16 @@ record ProducerToken(long id, boolean isFromOtherCluster) {
     return formatId(id, clusterHash) + clusterHash;
   }
 
+  /** Returns the unverified id in {@code text}, or else {@link ProducerBatch#NO_PRODUCER_ID}. */
+  static long peekId(@Nullable String text) {
+    return text != null && FORMAT.matcher(text).matches()
+        ? HexFormat.fromHexDigitsToLong(text, 0, ID_DIGITS)
+        : ProducerBatch.NO_PRODUCER_ID;
+  }
+
   static ProducerToken parseToken(String text, String clusterId) {
-    if (text.matches("[0-7][0-9a-f]{31}")) {
-      long id = HexFormat.fromHexDigitsToLong(text, 0, ID_DIGITS);
+    long id = peekId(text);
+    if (id != ProducerBatch.NO_PRODUCER_ID) {
       String clusterHash = text.substring(CHECKSUM_END);
       if (text.startsWith(formatId(id, clusterHash))) {
         return new ProducerToken(id, !clusterHash.equals(computeChecksum(clusterId)));

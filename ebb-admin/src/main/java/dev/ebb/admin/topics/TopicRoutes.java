@@ -15,6 +15,7 @@ import dev.ebb.coordinator.OperatorRequest;
 import dev.ebb.gateway.rpc.RpcException;
 import dev.ebb.gateway.rpc.RpcMessage;
 import dev.ebb.gateway.rpc.TopicClient;
+import dev.ebb.worker.forwarding.ForwarderServer;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.util.List;
@@ -67,9 +68,11 @@ public final class TopicRoutes {
   }
 
   public static List<Route> createRoutes(
-      TopicClient client, Function<OperatorRequest, Response> leader) {
+      TopicClient client,
+      ForwarderServer forwarderServer,
+      Function<OperatorRequest, Response> leader) {
     var topics = new TopicRoutes(client, leader);
-    var ingress = new IngressRoutes(client);
+    var ingress = new IngressRoutes(client, forwarderServer);
     var sources = new SourceRoute(client);
     var deadLetters = new DeadLetterRoutes(client);
     var examples = new DeadLetterExamples(client);

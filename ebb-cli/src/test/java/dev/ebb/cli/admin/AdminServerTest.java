@@ -118,6 +118,7 @@ class AdminServerTest {
           connection.send(new AdminMessage.Waiting(List.of("node-2 does not vote")));
           connection.close();
         });
+    server.close();
     try (var leaderless =
             new AdminServer(
                 ANY_PORT,

@@ -91,7 +91,8 @@ public final class PartitionWriter {
           if (leader == null) {
             produceLocally(topic, partition, numbered, largeBytes, onResult);
           } else {
-            remotePartitions.produce(leader.broker().node(), topic, partition, numbered, onResult);
+            remotePartitions.forwardBatch(
+                leader.broker().node(), topic, partition, numbered, onResult);
           }
         };
     queues

@@ -20,5 +20,15 @@ public interface RemotePartitions {
       ProducerBatch batch,
       Consumer<ProduceResult> callback);
 
+  /** Like {@link #produce}, for a producer that keeps writing through this node. */
+  default void forwardBatch(
+      NodeId worker,
+      TopicDescriptor topic,
+      int partition,
+      ProducerBatch batch,
+      Consumer<ProduceResult> callback) {
+    produce(worker, topic, partition, batch, callback);
+  }
+
   OutputReader getOutputReader(NodeId worker);
 }

@@ -7,7 +7,10 @@ import dev.ebb.cluster.control.ControlPlane;
 import dev.ebb.cluster.control.StallTimers;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.Network;
+import dev.ebb.cluster.metadata.Member;
 import dev.ebb.gateway.handler.RemotePartitions;
+import dev.ebb.worker.forwarding.Forwarder;
+import dev.ebb.worker.forwarding.ForwarderServer;
 import dev.ebb.worker.topic.OutputReader;
 import dev.ebb.worker.topic.ProduceResult;
 import dev.ebb.worker.topic.ProducerBatch;
@@ -24,6 +27,7 @@ public final class RelayedPartitions implements RemotePartitions {
   private final ControlPlane control;
   private final WorkerConnections connections;
   private final StallTimers stallTimers;
+  private final ForwarderServer forwarderServer;
   private final Map<NodeId, OutputReader> outputReaders = new HashMap<>();
 
   public RelayedPartitions(EventLoop loop, Network network, ControlPlane control) {
@@ -31,6 +35,19 @@ public final class RelayedPartitions implements RemotePartitions {
     this.control = control;
     connections = new WorkerConnections(loop, network);
     stallTimers = new StallTimers(loop, control);
+    forwarderServer =
+        new ForwarderServer(
+            loop,
+            network,
+            Forwarder.Kind.KAFKA,
+            () -> control.getSelf().status() == Member.Status.DRAINING);
+    control.addListener(
+        new ControlPlane.Listener() {
+          @Override
+          public void onFenced() {
+            forwarderServer.close();
+          }
+        });
   }
 
   @Override
@@ -40,10 +57,39 @@ public final class RelayedPartitions implements RemotePartitions {
       int partition,
       ProducerBatch batch,
       Consumer<ProduceResult> callback) {
+    sendBatch(worker, new RpcMessage.Produce(topic.name(), partition, batch), callback);
+  }
+
+  @Override
+  public void forwardBatch(
+      NodeId worker,
+      TopicDescriptor topic,
+      int partition,
+      ProducerBatch batch,
+      Consumer<ProduceResult> callback) {
+    ForwarderServer.Request request = forwarderServer.startRequest(batch.getSenderId());
+    sendBatch(
+        worker,
+        new RpcMessage.Produce(topic.name(), partition, batch, forwarderServer.getForwarder()),
+        result -> {
+          request.finish(
+              result instanceof ProduceResult.NotLeader || result instanceof ProduceResult.Refused);
+          callback.accept(result);
+        });
+  }
+
+  @Override
+  public OutputReader getOutputReader(NodeId worker) {
+    return outputReaders.computeIfAbsent(
+        worker, _ -> new RemoteOutputReader(loop, request -> sendRequest(worker, request)));
+  }
+
+  private void sendBatch(
+      NodeId worker, RpcMessage.Produce request, Consumer<ProduceResult> callback) {
     Incarnation peer = Objects.requireNonNull(control.getMember(worker)).getIncarnation();
     stallTimers.recordRequest(peer);
     loop.whenSucceeded(
-        sendRequest(worker, new RpcMessage.Produce(topic.name(), partition, batch)),
+        sendRequest(worker, request),
         answer -> {
           if (answer instanceof RpcMessage.Produced(ProduceResult result)) {
             stallTimers.recordAnswer(peer);
@@ -52,12 +98,6 @@ public final class RelayedPartitions implements RemotePartitions {
             callback.accept(new ProduceResult.NotLeader());
           }
         });
-  }
-
-  @Override
-  public OutputReader getOutputReader(NodeId worker) {
-    return outputReaders.computeIfAbsent(
-        worker, _ -> new RemoteOutputReader(loop, request -> sendRequest(worker, request)));
   }
 
   private CompletableFuture<RpcMessage.Body> sendRequest(NodeId worker, RpcMessage.Body request) {

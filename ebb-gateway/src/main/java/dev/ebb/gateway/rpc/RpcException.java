@@ -24,4 +24,8 @@ public final class RpcException extends RuntimeException {
   public Kind getKind() {
     return kind;
   }
+
+  public boolean isRetriable() {
+    return kind == Kind.OVERLOADED || kind == Kind.UNAVAILABLE;
+  }
 }

@@ -1,5 +1,7 @@
 package dev.ebb.gateway.rpc;
 
+import dev.ebb.api.compat.Revision;
+import dev.ebb.api.compat.Since;
 import dev.ebb.cluster.Address;
 import dev.ebb.cluster.catalog.CatalogChange;
 import dev.ebb.cluster.catalog.TopicSettings;
@@ -7,6 +9,7 @@ import dev.ebb.cluster.io.Protocol;
 import dev.ebb.cluster.metadata.ClusterDescription;
 import dev.ebb.runtime.operator.DeadLetterState;
 import dev.ebb.runtime.operator.RedriveHeader;
+import dev.ebb.worker.forwarding.Forwarder;
 import dev.ebb.worker.ownership.CutService;
 import dev.ebb.worker.topic.FetchResult;
 import dev.ebb.worker.topic.ProduceResult;
@@ -27,8 +30,21 @@ public record RpcMessage(long requestId, Body body) {
   /** Answered by {@link ProducerId}. */
   public record AllocateProducerId() implements Body {}
 
-  /** Answered by {@link Produced}. */
-  public record Produce(String topic, int partition, ProducerBatch batch) implements Body {}
+  /**
+   * Answered by {@link Produced}.
+   *
+   * @param forwarder null unless the producer will send its next batches the same way
+   */
+  public record Produce(
+      String topic,
+      int partition,
+      ProducerBatch batch,
+      @Since(Revision.V5) @Nullable Forwarder forwarder)
+      implements Body {
+    public Produce(String topic, int partition, ProducerBatch batch) {
+      this(topic, partition, batch, /* forwarder= */ null);
+    }
+  }
 
   /** Answered by {@link Fetched}. */
   public record Fetch(String topic, int partition, long offset, int maxBytes) implements Body {}

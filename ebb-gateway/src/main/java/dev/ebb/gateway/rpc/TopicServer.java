@@ -139,10 +139,11 @@ public final class TopicServer implements Receiver<RpcMessage> {
       respond.accept(new RpcMessage.Produced(new ProduceResult.Refused()));
     } else {
       unansweredBatchBytes += sizeBytes;
-      service.produce(
+      service.produceForwarded(
           topic,
           request.partition(),
           request.batch(),
+          request.forwarder(),
           result -> {
             unansweredBatchBytes -= sizeBytes;
             respond.accept(new RpcMessage.Produced(result));

@@ -5,6 +5,7 @@ import dev.ebb.api.codec.Bytes;
 import dev.ebb.gateway.batch.BatchEncoder;
 import dev.ebb.gateway.rpc.RpcException.Kind;
 import dev.ebb.gateway.rpc.RpcMessage.Body;
+import dev.ebb.worker.forwarding.Forwarder;
 import dev.ebb.worker.topic.ProduceResult;
 import dev.ebb.worker.topic.ProducerBatch;
 import dev.ebb.worker.topic.RecordFingerprint;
@@ -32,17 +33,29 @@ public final class TopicWriter {
    * @param producerId {@link ProducerBatch#NO_PRODUCER_ID} if a retry may duplicate records
    * @param connectionHash tells the senders without a producer id apart
    */
-  public record RequestId(long producerId, int sequence, int connectionHash) {}
+  public record RequestId(long producerId, int sequence, int connectionHash) {
+    /** Returns the {@linkplain ProducerBatch#getSenderId sender id} of the request's batches. */
+    public static long toSenderId(long producerId, int connectionHash) {
+      return ProducerBatch.toSenderId(producerId, toSessionId(connectionHash));
+    }
+
+    private static long toSessionId(int connectionHash) {
+      return -Integer.toUnsignedLong(connectionHash);
+    }
+  }
 
   private record EncodedBatch(int index, int baseSequence, int recordCount, Bytes payload) {}
 
   private final TopicClient client;
+  private final Forwarder forwarder;
   private final String topicName;
   private final RequestId request;
   private final List<PartitionQueue> partitions;
   private final int unkeyedPartition;
 
-  public TopicWriter(TopicClient client, RpcMessage.Topic topic, RequestId request) {
+  public TopicWriter(
+      TopicClient client, Forwarder forwarder, RpcMessage.Topic topic, RequestId request) {
+    this.forwarder = forwarder;
     this.client = client;
     this.request = request;
     topicName = topic.getName();
@@ -98,7 +111,7 @@ public final class TopicWriter {
         if (error == null) {
           pending.get(index).batches.remove();
           progressNanos = client.getNanoTime();
-        } else if (error.getKind() == Kind.OVERLOADED || error.getKind() == Kind.UNAVAILABLE) {
+        } else if (error.isRetriable()) {
           failure = error;
         } else {
           throw error;
@@ -194,7 +207,7 @@ public final class TopicWriter {
       // one.
       long sessionId =
           request.producerId() == ProducerBatch.NO_PRODUCER_ID
-              ? -Integer.toUnsignedLong(request.connectionHash())
+              ? RequestId.toSessionId(request.connectionHash())
               : next.index;
       var batch =
           new ProducerBatch(
@@ -206,7 +219,7 @@ public final class TopicWriter {
               next.payload,
               sessionId,
               RecordFingerprint.NONE);
-      return client.send(topic, index, new RpcMessage.Produce(topicName, index, batch));
+      return client.send(topic, index, new RpcMessage.Produce(topicName, index, batch, forwarder));
     }
   }
 }

@@ -3,6 +3,8 @@ package dev.ebb.gateway.rpc;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ebb.api.Format;
+import dev.ebb.cluster.Address;
+import dev.ebb.worker.forwarding.Forwarder;
 import dev.ebb.worker.topic.ProduceResult;
 import dev.ebb.worker.topic.ProducerBatch;
 import java.io.IOException;
@@ -13,6 +15,10 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class TopicWriterTest {
+  private static final Forwarder FORWARDER =
+      new Forwarder(new Address("127.0.0.1", 1), Forwarder.Kind.HTTP);
+
+  private final List<Forwarder> forwarders = new CopyOnWriteArrayList<>();
   private final List<Long> senderIds = new CopyOnWriteArrayList<>();
   private FakeRpcCluster cluster;
 
@@ -23,6 +29,7 @@ class TopicWriterTest {
             1,
             request -> {
               senderIds.add(((RpcMessage.Produce) request).batch().getSenderId());
+              forwarders.add(((RpcMessage.Produce) request).forwarder());
               return new RpcMessage.Produced(new ProduceResult.Acknowledged(0));
             });
   }
@@ -37,6 +44,15 @@ class TopicWriterTest {
     List.of(7, -8, 7).forEach(this::writeRecord);
 
     assertThat(senderIds.get(0)).isEqualTo(senderIds.get(2)).isNotEqualTo(senderIds.get(1));
+  }
+
+  @Test
+  void namesTheForwarderAndTheSenderThatItReports() {
+    writeRecord(-8);
+
+    assertThat(forwarders).containsExactly(FORWARDER);
+    assertThat(senderIds)
+        .containsExactly(TopicWriter.RequestId.toSenderId(ProducerBatch.NO_PRODUCER_ID, -8));
   }
 
   @Test
@@ -57,6 +73,7 @@ class TopicWriterTest {
     var writer =
         new TopicWriter(
             client,
+            FORWARDER,
             client.getTopic(FakeRpcCluster.TOPIC),
             new TopicWriter.RequestId(ProducerBatch.NO_PRODUCER_ID, 0, connectionHash));
     writer.addRecord(Format.TEXT.toMessage("record"));

@@ -30,7 +30,6 @@ record ProducerClock(
 
   static final long MIN_RETENTION_MS = 60_000;
   private static final long LONG_RETENTION_MS = 86_400_000;
-  private static final long MAX_ACTIVE_SILENCE_MS = 600_000;
 
   /** Less than this is jitter. */
   private static final long MIN_GAIN_MS = 100;
@@ -87,12 +86,8 @@ record ProducerClock(
         recovery);
   }
 
-  /** Returns until when it counts as active: the longer it has sent, the longer it may pause. */
   long getActiveEndMs() {
-    long lifetimeMs = lastBatchMs - firstBatchMs;
-    return lifetimeMs == 0
-        ? lastBatchMs
-        : lastBatchMs + Math.clamp(2 * lifetimeMs, MAX_BATCH_INTERVAL_MS, MAX_ACTIVE_SILENCE_MS);
+    return ProducerTracker.computeActiveEndMs(firstBatchMs, lastBatchMs);
   }
 
   /** Returns until when it holds the partition back. */

@@ -43,6 +43,7 @@ public final class ProducerTracker {
   /** Rounding their deadlines bounds the number of holds. */
   private static final long DEADLINE_STEP_MS = 250;
 
+  private static final long MAX_ACTIVE_SILENCE_MS = 600_000;
   private static final long UNSTARTED = -1;
 
   /**
@@ -118,6 +119,16 @@ public final class ProducerTracker {
     earlierReconnectEndMs = state.earlierReconnectEndMs;
     isStarting = state.offsetMs == UNSTARTED;
     hadSilentOwner = state.hasSilentOwner;
+  }
+
+  /** Returns until when a producer is active: the longer it has sent, the longer it may pause. */
+  public static long computeActiveEndMs(long firstBatchMs, long lastBatchMs) {
+    long lifetimeMs = lastBatchMs - firstBatchMs;
+    return lifetimeMs == 0
+        ? lastBatchMs
+        : lastBatchMs
+            + Math.clamp(
+                2 * lifetimeMs, ProducerClock.MAX_BATCH_INTERVAL_MS, MAX_ACTIVE_SILENCE_MS);
   }
 
   /** Ends a block: forgets what has expired, and returns the rest. */

@@ -8,6 +8,7 @@ import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.state.StateUnavailableException;
 import dev.ebb.worker.format.Discontinuity;
+import dev.ebb.worker.forwarding.Forwarder;
 import dev.ebb.worker.output.OutputPartition;
 import dev.ebb.worker.ownership.TaskTable;
 import dev.ebb.worker.task.Task;
@@ -113,6 +114,16 @@ public final class WorkerTopicService extends RoutingTopicService implements Aut
   @Override
   public void produce(
       TopicDescriptor topic, int partition, ProducerBatch batch, Consumer<ProduceResult> callback) {
+    produceForwarded(topic, partition, batch, /* forwarder= */ null, callback);
+  }
+
+  @Override
+  public void produceForwarded(
+      TopicDescriptor topic,
+      int partition,
+      ProducerBatch batch,
+      @Nullable Forwarder forwarder,
+      Consumer<ProduceResult> callback) {
     Task task = findServingTask(topic, partition);
     if (task == null) {
       callback.accept(new ProduceResult.NotLeader());
@@ -121,7 +132,7 @@ public final class WorkerTopicService extends RoutingTopicService implements Aut
     if (topic.isInput()) {
       task.upgradeIfInputIsMissing();
     }
-    task.offerBatch(batch, callback);
+    task.offerBatch(batch, forwarder, callback);
   }
 
   @Override

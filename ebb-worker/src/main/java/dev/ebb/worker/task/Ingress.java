@@ -4,6 +4,8 @@ import dev.ebb.api.codec.Bytes;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.state.StateUnavailableException;
 import dev.ebb.worker.format.Input;
+import dev.ebb.worker.forwarding.ForwardedProducers;
+import dev.ebb.worker.forwarding.Forwarder;
 import dev.ebb.worker.input.Inbox;
 import dev.ebb.worker.input.InputPositions;
 import dev.ebb.worker.input.ProducerTable;
@@ -19,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A task's unanswered producer batches. A batch may wait for capacity; once admitted, it is
@@ -60,6 +63,7 @@ final class Ingress {
   private final Inbox inbox;
   private final Outbox outbox;
   private final StallTracker stalls;
+  private final ForwardedProducers forwardedProducers;
   private final TaskTracer tracer;
   private final ArrayDeque<Request> waiting = new ArrayDeque<>();
   private final ArrayDeque<Unprocessed> unprocessed = new ArrayDeque<>();
@@ -97,21 +101,26 @@ final class Ingress {
     this.inbox = inbox;
     this.outbox = outbox;
     this.stalls = stalls;
+    forwardedProducers = new ForwardedProducers(services.forwarderMonitor());
     this.tracer = tracer;
     creationNanos = services.loop().getNanoTime();
     lastBlockedNanos = creationNanos - 1;
     ownershipConfirmedNanos = creationNanos - 1;
   }
 
-  void offer(ProducerBatch batch, Consumer<ProduceResult> callback) {
+  /** {@code forwarder} is null unless its stalls must be watched. */
+  void offer(ProducerBatch batch, @Nullable Forwarder forwarder, Consumer<ProduceResult> callback) {
     EventLoop loop = services.loop();
     services.metrics().addClientBytes(batch.payload().length());
     // A connection may outlast the task's stay here, whose end redirects admitted batches.
     ProducerBatch logged =
         batch.withSession(Long.hashCode(batch.sessionId() + creationNanos), batch.lastRecord());
-    waiting.add(
-        new Request(
-            new Input.Produced(logged, loop.getWallTimeMs()), loop.getNanoTime(), callback));
+    var request =
+        new Request(new Input.Produced(logged, loop.getWallTimeMs()), loop.getNanoTime(), callback);
+    if (request.isFromOrdinaryProducer()) {
+      forwardedProducers.recordBatch(logged.getSenderId(), batch.getSenderId(), forwarder);
+    }
+    waiting.add(request);
     advance();
   }
 
@@ -153,6 +162,10 @@ final class Ingress {
       answer(batch.request, batch.result);
       duplicates.onAnswerSent(batch.result);
     }
+  }
+
+  ForwardedProducers getForwardedProducers() {
+    return forwardedProducers;
   }
 
   boolean isEmpty() {

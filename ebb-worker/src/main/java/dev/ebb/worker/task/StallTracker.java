@@ -191,6 +191,16 @@ final class StallTracker {
     listProducer(delayedProducerIds, producerId, Kind.PAUSE, startMs, endMs);
   }
 
+  /** Notes that a forwarder has held the producer back for the last {@code ageMs}. */
+  void recordForwarderStall(long producerId, long ageMs, boolean isRefused) {
+    listProducer(
+        isRefused ? refusedProducerIds : delayedProducerIds,
+        producerId,
+        isRefused ? Kind.DISCONNECTION : Kind.PAUSE,
+        updateTimeMs - ageMs,
+        updateTimeMs);
+  }
+
   /** A disconnection or its reset needs a block at once, since the timeouts start with it. */
   boolean hasUnloggedDisconnection() {
     return kind == Kind.DISCONNECTION || resetDelayMs > 0;

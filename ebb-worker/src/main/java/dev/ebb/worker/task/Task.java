@@ -16,6 +16,7 @@ import dev.ebb.worker.format.Block;
 import dev.ebb.worker.format.Input;
 import dev.ebb.worker.format.LogRecord;
 import dev.ebb.worker.format.TaskSnapshot;
+import dev.ebb.worker.forwarding.Forwarder;
 import dev.ebb.worker.input.BacklogLimit;
 import dev.ebb.worker.input.Inbox;
 import dev.ebb.worker.input.InputPositions;
@@ -278,9 +279,10 @@ public final class Task implements AdmittingTask {
   }
 
   /** Offers a producer's batch to a task that {@link #isServing}. */
-  public void offerBatch(ProducerBatch batch, Consumer<ProduceResult> callback) {
+  public void offerBatch(
+      ProducerBatch batch, @Nullable Forwarder forwarder, Consumer<ProduceResult> callback) {
     wakeUp();
-    ingress.offer(batch, callback);
+    ingress.offer(batch, tracksProducers ? forwarder : null, callback);
   }
 
   public SliceIntake openSliceIntake() {
@@ -467,13 +469,15 @@ public final class Task implements AdmittingTask {
         backlogLimit.getActiveLimit(),
         outbox.isThrottling(),
         stalls.createHandover(inbox.getBlockTimeMs()),
-        stalls.describeFailoverWait());
+        stalls.describeFailoverWait(),
+        ingress.getForwardedProducers().createHandover());
   }
 
   public void restoreTransientState(TransientState restored) {
     stalls.recordMigration(
         restored.stall(), inbox.getBlockTimeMs(), services.uptimeMs().getAsLong());
     stalls.continueFailoverWait(restored.getFailoverWait());
+    ingress.getForwardedProducers().restoreHandover(restored.forwardedProducers());
     long taskTimeMs = inbox.readTimeMs(services.loop().getWallTimeMs());
     callGuard.addRecordsToSkip(restored.recordsToSkip());
     backlogLimit.adoptLimit(restored.maxQueuedRecords(), taskTimeMs);
@@ -510,6 +514,7 @@ public final class Task implements AdmittingTask {
     wakeUp();
     lifecycle.setPhase(Phase.CLOSED);
     ingress.redirectAll();
+    ingress.getForwardedProducers().close();
     execution.close();
     calls.close();
     outputs.close();
@@ -790,6 +795,7 @@ public final class Task implements AdmittingTask {
     recordAvailability(timeMs);
     if (tracksProducers) {
       ingress.recordDelays();
+      ingress.getForwardedProducers().reportStalls(stalls::recordForwarderStall);
       stalls.recordSilentOwners();
     }
     IngressStall stall = stalls.takeStall();

@@ -4,6 +4,7 @@ import dev.ebb.cluster.control.RowRequest;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.deploy.PipelineVersions;
 import dev.ebb.worker.external.ExternalValueCache;
+import dev.ebb.worker.forwarding.ForwarderMonitor;
 import dev.ebb.worker.output.Channel;
 import dev.ebb.worker.topic.BatchDecoder;
 import dev.ebb.worker.trace.Tracer;
@@ -37,6 +38,7 @@ public record TaskServices(
     Tracer tracer,
     BooleanSupplier isIsolated,
     LongSupplier uptimeMs,
+    ForwarderMonitor forwarderMonitor,
     Consumer<Channel> onChannelReady,
     Consumer<FlushRequest> flushRequester,
     Predicate<String> mayBeLoadingTable,

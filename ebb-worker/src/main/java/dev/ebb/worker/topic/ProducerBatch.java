@@ -78,6 +78,10 @@ public record ProducerBatch(
 
   /** Returns the producer id, or without one a number for the session. */
   public long getSenderId() {
+    return toSenderId(producerId, sessionId);
+  }
+
+  public static long toSenderId(long producerId, long sessionId) {
     return producerId == NO_PRODUCER_ID
         ? Long.MAX_VALUE - Integer.toUnsignedLong(Long.hashCode(sessionId))
         : producerId;

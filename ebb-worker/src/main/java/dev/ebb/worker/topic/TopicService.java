@@ -4,6 +4,7 @@ import dev.ebb.cluster.Address;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.catalog.CatalogClient;
 import dev.ebb.cluster.catalog.TopicSettings;
+import dev.ebb.worker.forwarding.Forwarder;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Comparator;
 import java.util.List;
@@ -74,6 +75,16 @@ public interface TopicService extends OutputReader {
    */
   void produce(
       TopicDescriptor topic, int partition, ProducerBatch batch, Consumer<ProduceResult> callback);
+
+  /** Like {@link #produce}, for a batch that may have come through a {@code forwarder}. */
+  default void produceForwarded(
+      TopicDescriptor topic,
+      int partition,
+      ProducerBatch batch,
+      @Nullable Forwarder forwarder,
+      Consumer<ProduceResult> callback) {
+    produce(topic, partition, batch, callback);
+  }
 
   /** Counts records that were sent with {@code acks=0}, and could not be stored. */
   void countDiscardedRecords(int recordCount);
