@@ -35,7 +35,8 @@ class OperatorServiceTest {
             0,
             false,
             null,
-            /* maxFeatureLevel= */ 4);
+            /* maxFeatureLevel= */ 4,
+            /* networkIdentity= */ "");
     state.apply(new Command.Join(descriptor, 0, false));
     state.apply(new Command.SetStatus(absent, Member.Status.FENCED));
     Set<NodeId> coordinators = Set.of(absent.node());

@@ -285,6 +285,26 @@ class WatermarkStallTest {
     assertThat(consumer.listReceived("late", 0)).isEmpty();
   }
 
+  /** Only a host with the former address resets the connections of the waiting clients. */
+  @ParameterizedTest(name = "it has another address: {0}")
+  @ValueSource(booleans = {false, true})
+  void shortensTheWaitOnlyIfTheOwnerReturnsAtItsAddress(boolean hasMoved) {
+    SimulatedNode victim = startClusterWithIdleInputOnlyWorker();
+    TaskId task = listTasks(victim).getFirst();
+    long sendTimeMs = cluster.getLoop().getWallTimeMs();
+
+    victim.stop(Machine::crash);
+    if (hasMoved) {
+      victim.changeIpAddresses();
+    }
+    victim.start();
+    simulation.runFor(Duration.ofSeconds(30));
+    deliverDelayedBatch(task.shard(), sendTimeMs);
+
+    assertWindowsCloseWithin(Duration.ofSeconds(60));
+    assertThat(consumer.listReceived("late", 0)).hasSize(hasMoved ? 0 : KEY_COUNT);
+  }
+
   @ParameterizedTest(name = "calls of {0} ms")
   @ValueSource(longs = {600, 3000})
   void closesWindowsAlthoughSlowCallsRecurWithinTheIdleTimeout(long callMs) {

@@ -234,6 +234,7 @@ final class Node {
         logDisk.getUsableBytes(),
         options.isPreemptible,
         options.parent == null ? null : options.parent.coordinator(),
-        Revision.LATEST.getNumber());
+        Revision.LATEST.getNumber(),
+        options.readNetworkIdentity());
   }
 }

@@ -8,6 +8,8 @@ import dev.ebb.cluster.control.CoordinatorList;
 import dev.ebb.cluster.system.ConfigurationException;
 import dev.ebb.coordinator.consensus.RatisConfig;
 import java.net.InetAddress;
+import java.net.NetworkInterface;
+import java.net.SocketException;
 import java.net.UnknownHostException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -16,6 +18,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -179,6 +182,20 @@ final class NodeOptions {
 
   String getAdvertisedHost() {
     return advertisedHost != null ? advertisedHost : bindHost;
+  }
+
+  /** A replaced pod keeps its host name, so only its IP addresses show the replacement. */
+  String readNetworkIdentity() throws SocketException {
+    InetAddress bindAddress = resolveBindHost();
+    Stream<InetAddress> addresses =
+        bindAddress.isAnyLocalAddress()
+            ? NetworkInterface.networkInterfaces()
+                .flatMap(NetworkInterface::inetAddresses)
+                .filter(address -> !address.isLoopbackAddress() && !address.isLinkLocalAddress())
+            : Stream.of(bindAddress);
+    // A host of containers can have hundreds.
+    int addressHash = addresses.map(InetAddress::getHostAddress).sorted().toList().hashCode();
+    return getAdvertisedHost() + "/" + Integer.toHexString(addressHash);
   }
 
   int getInternalPort() {

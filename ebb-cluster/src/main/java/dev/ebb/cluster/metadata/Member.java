@@ -1,5 +1,7 @@
 package dev.ebb.cluster.metadata;
 
+import dev.ebb.api.compat.Revision;
+import dev.ebb.api.compat.Since;
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.NodeId;
 
@@ -7,8 +9,13 @@ import dev.ebb.cluster.NodeId;
  * The latest incarnation of a node.
  *
  * @param generation positive, and different for every join in the cluster's history
+ * @param hasMoved whether the previous incarnation had other IP addresses
  */
-public record Member(NodeDescriptor descriptor, int generation, Status status) {
+public record Member(
+    NodeDescriptor descriptor,
+    int generation,
+    Status status,
+    @Since(Revision.V5) boolean hasMoved) {
   /** What a member may be used for. */
   public enum Status {
     /** Running, but not allocated: it gets no tasks and no new log replicas. */
@@ -18,6 +25,10 @@ public record Member(NodeDescriptor descriptor, int generation, Status status) {
     DRAINING,
     /** Presumed dead or released. Final: every later command of this incarnation is rejected. */
     FENCED
+  }
+
+  public Member(NodeDescriptor descriptor, int generation, Status status) {
+    this(descriptor, generation, status, /* hasMoved= */ false);
   }
 
   public Incarnation getIncarnation() {

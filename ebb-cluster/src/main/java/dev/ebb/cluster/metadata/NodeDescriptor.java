@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param isPreemptible whether the node may be lost together with all other such nodes
  * @param maxFeatureLevel the highest that the node's release supports
  * @param parent null unless the node's coordinator has a process of its own
+ * @param networkIdentity changes with the node's host name or IP addresses; empty if unknown
  */
 public record NodeDescriptor(
     Incarnation incarnation,
@@ -29,7 +30,8 @@ public record NodeDescriptor(
     long diskBytes,
     @Since(Revision.V4) boolean isPreemptible,
     @Since(Revision.V4) @Nullable CoordinatorProcess parent,
-    @Since(Revision.V4) int maxFeatureLevel) {
+    @Since(Revision.V4) int maxFeatureLevel,
+    @Since(Revision.V5) String networkIdentity) {
   /** Describes a node that is one process. */
   public NodeDescriptor(
       Incarnation incarnation,
@@ -54,7 +56,8 @@ public record NodeDescriptor(
         diskBytes,
         isPreemptible,
         null,
-        Revision.LATEST.getNumber());
+        Revision.LATEST.getNumber(),
+        /* networkIdentity= */ "");
   }
 
   /** Returns the address of {@code --internal-port}, at which a coordinator listens. */
@@ -65,6 +68,13 @@ public record NodeDescriptor(
   /** Returns the id of the process that {@code ebb node} has started. */
   public long getMainProcessId() {
     return parent == null ? processId : parent.processId();
+  }
+
+  /** Returns whether the node is known to have had other addresses as {@code previous}. */
+  public boolean hasMovedFrom(NodeDescriptor previous) {
+    return !networkIdentity.isEmpty()
+        && !previous.networkIdentity.isEmpty()
+        && !networkIdentity.equals(previous.networkIdentity);
   }
 
   public boolean isWorker() {

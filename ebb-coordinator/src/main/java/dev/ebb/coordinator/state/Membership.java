@@ -202,7 +202,12 @@ public final class Membership {
     } else if (!isStandby) {
       markAllocated(node);
     }
-    put(new Member(descriptor, ++lastGeneration, isStandby ? Status.STANDBY : Status.ACTIVE));
+    put(
+        new Member(
+            descriptor,
+            ++lastGeneration,
+            isStandby ? Status.STANDBY : Status.ACTIVE,
+            previous != null && descriptor.hasMovedFrom(previous.descriptor())));
     return ACCEPTED;
   }
 
@@ -226,7 +231,7 @@ public final class Membership {
         && !allocatedNodes.contains(incarnation.node())) {
       return reject(incarnation.node() + " is not allocated");
     }
-    put(new Member(member.descriptor(), member.generation(), status));
+    put(new Member(member.descriptor(), member.generation(), status, member.hasMoved()));
     return ACCEPTED;
   }
 

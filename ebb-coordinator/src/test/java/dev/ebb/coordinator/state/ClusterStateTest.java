@@ -342,7 +342,8 @@ class ClusterStateTest {
             0,
             false,
             null,
-            maxFeatureLevel);
+            maxFeatureLevel,
+            /* networkIdentity= */ "");
     assertAccepted(new Join(descriptor, 0, false));
   }
 

@@ -18,12 +18,18 @@ final class FailedOwners implements PreviousOwners {
 
   private final WorkerServices worker;
   private final List<NodeId> nodes;
+  private final List<Incarnation> writers;
   private final Set<NodeId> probedNodes = new HashSet<>();
 
   /** The nodes whose processes have ended on running hosts, which reset their connections. */
   private final Set<NodeId> refusingNodes = new HashSet<>();
 
-  FailedOwners(WorkerServices worker, List<NodeId> nodes) {
+  /** The nodes that have rejoined at other addresses, which resets no client's connection. */
+  private final Set<NodeId> movedNodes = new HashSet<>();
+
+  /** {@code writers} are the incarnations of {@code nodes} that are known to have written it. */
+  FailedOwners(WorkerServices worker, List<NodeId> nodes, List<Incarnation> writers) {
+    this.writers = writers;
     this.worker = worker;
     this.nodes = nodes;
   }
@@ -31,15 +37,15 @@ final class FailedOwners implements PreviousOwners {
   @Override
   public boolean haveRejoined() {
     return nodes.stream()
-        .map(worker.control()::getMember)
-        .allMatch(member -> member != null && member.status() != Member.Status.FENCED);
+        .allMatch(
+            node -> worker.control().getMember(node) != null && !hasMoved(node) && !isFenced(node));
   }
 
   @Override
   public boolean isAnySilent() {
     List<NodeId> unresponsiveNodes = listUnresponsiveNodes();
     for (NodeId node : unresponsiveNodes) {
-      if (probedNodes.add(node)) {
+      if (!hasMoved(node) && probedNodes.add(node)) {
         probeNode(Objects.requireNonNull(worker.control().getMember(node)));
       }
     }
@@ -48,7 +54,17 @@ final class FailedOwners implements PreviousOwners {
 
   @Override
   public List<NodeId> listUnresponsiveNodes() {
-    return nodes.stream().filter(node -> isFenced(node) && !refusingNodes.contains(node)).toList();
+    return nodes.stream()
+        .filter(node -> (hasMoved(node) || isFenced(node)) && !refusingNodes.contains(node))
+        .toList();
+  }
+
+  private boolean hasMoved(NodeId node) {
+    Member member = worker.control().getMember(node);
+    if (member != null && member.hasMoved() && !writers.contains(member.getIncarnation())) {
+      movedNodes.add(node);
+    }
+    return movedNodes.contains(node);
   }
 
   private boolean isFenced(NodeId node) {

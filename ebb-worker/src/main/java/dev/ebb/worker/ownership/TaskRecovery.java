@@ -1,6 +1,6 @@
 package dev.ebb.worker.ownership;
 
-import dev.ebb.cluster.NodeId;
+import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.control.Route;
 import dev.ebb.cluster.io.Cancellable;
@@ -269,9 +269,9 @@ final class TaskRecovery implements AutoCloseable {
     task.getStore().activate();
     task.getReplay().setSpeculative(false);
     if (findTransientState() == null) {
-      List<NodeId> writers =
-          ownership.ranges().stream().map(range -> range.writer().node()).toList();
-      task.watchPreviousOwners(new FailedOwners(worker, writers));
+      List<Incarnation> writers = ownership.ranges().stream().map(range -> range.writer()).toList();
+      task.watchPreviousOwners(
+          new FailedOwners(worker, writers.stream().map(Incarnation::node).toList(), writers));
     }
     listener.onLoaded(new OwnedTask(task, route.epoch(), ownership.checkpoint()));
     if (isLogRead) {
@@ -285,7 +285,7 @@ final class TaskRecovery implements AutoCloseable {
     if (transientState != null) {
       task.restoreTransientState(transientState);
       task.watchPreviousOwners(
-          new FailedOwners(worker, transientState.getFailoverWait().failedNodes()));
+          new FailedOwners(worker, transientState.getFailoverWait().failedNodes(), List.of()));
       task.getReplay().serveBeforeBacklog(Objects.requireNonNull(promotion).onServing());
     }
     task.getReplay().markEndOfLog();

@@ -5,7 +5,7 @@ import java.util.List;
 
 /** The failed owners of a task, for which its producers may still be waiting. */
 public interface PreviousOwners {
-  /** Returns whether all their nodes are members again. */
+  /** Returns whether all their nodes are members again, at the same IP addresses. */
   boolean haveRejoined();
 
   /**

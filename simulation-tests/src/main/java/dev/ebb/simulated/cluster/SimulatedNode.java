@@ -4,6 +4,7 @@ import dev.ebb.api.Message;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
+import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.Address;
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.NodeId;
@@ -55,6 +56,7 @@ public final class SimulatedNode {
   private boolean isRunning;
   private long processId;
   private int clientBlockCount;
+  private int moveCount;
 
   SimulatedNode(SimulatedCluster cluster, NodeId id, boolean isCoordinator, boolean isWorker) {
     this.cluster = cluster;
@@ -101,6 +103,11 @@ public final class SimulatedNode {
   public Cancellable blockClients() {
     clientBlockCount++;
     return () -> clientBlockCount--;
+  }
+
+  /** Has later starts report other IP addresses, as a replaced pod does. */
+  public void changeIpAddresses() {
+    moveCount++;
   }
 
   /** Starts the process, unless it is running. */
@@ -274,6 +281,9 @@ public final class SimulatedNode {
         "",
         isWorker ? cluster.getConfig().cacheBytes() : 0,
         1L << 40,
-        /* isPreemptible= */ false);
+        /* isPreemptible= */ false,
+        /* parent= */ null,
+        Revision.LATEST.getNumber(),
+        /* networkIdentity= */ Integer.toString(moveCount));
   }
 }
