@@ -293,7 +293,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
       exchanges.getLast().interrupt();
     }
     var exchange = new PendingExchange(request.header(), request.version(), reservation);
-    if (request.header().apiKey() == ApiKeys.METADATA
+    // A client that has lost only its group's coordinator asks for nothing else.
+    if ((request.header().apiKey() == ApiKeys.METADATA
+            || request.header().apiKey() == ApiKeys.FIND_COORDINATOR)
         && loop.getNanoTime() - openNanos > STARTUP_NANOS) {
       observer.onMetadataRefresh(exchange.getClientHost(), exchange.getClientId());
     }

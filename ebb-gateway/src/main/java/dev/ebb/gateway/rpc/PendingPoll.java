@@ -12,7 +12,7 @@ import java.util.function.Consumer;
 /** The owner's side of a {@link RpcMessage.Poll}. */
 record PendingPoll(
     EventLoop loop, OutputReader reader, TopicDescriptor topic, RpcMessage.Fetch request) {
-  private static final Duration MAX_WAIT = WorkerConnections.REQUEST_TIMEOUT.dividedBy(2);
+  static final Duration MAX_WAIT = WorkerConnections.REQUEST_TIMEOUT.dividedBy(2);
 
   void start(Consumer<FetchResult> callback) {
     var waitEnded = new CompletableFuture<Void>();

@@ -4,7 +4,9 @@ import dev.ebb.cluster.Address;
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.control.ControlPlane;
+import dev.ebb.cluster.control.MetadataClient;
 import dev.ebb.cluster.control.StallTimers;
+import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.Network;
 import dev.ebb.cluster.metadata.Member;
@@ -15,6 +17,7 @@ import dev.ebb.worker.topic.OutputReader;
 import dev.ebb.worker.topic.ProduceResult;
 import dev.ebb.worker.topic.ProducerBatch;
 import dev.ebb.worker.topic.TopicService.TopicDescriptor;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -81,7 +84,7 @@ public final class RelayedPartitions implements RemotePartitions {
   @Override
   public OutputReader getOutputReader(NodeId worker) {
     return outputReaders.computeIfAbsent(
-        worker, _ -> new RemoteOutputReader(loop, request -> sendRequest(worker, request)));
+        worker, _ -> new RemoteOutputReader(loop, request -> sendRead(worker, request)));
   }
 
   private void sendBatch(
@@ -98,6 +101,21 @@ public final class RelayedPartitions implements RemotePartitions {
             callback.accept(new ProduceResult.NotLeader());
           }
         });
+  }
+
+  /** Reads may be the only traffic on a link, so nobody else would notice that it is cut. */
+  private CompletableFuture<RpcMessage.Body> sendRead(NodeId worker, RpcMessage.Body request) {
+    Incarnation peer = Objects.requireNonNull(control.getMember(worker)).getIncarnation();
+    Duration maxWait = request instanceof RpcMessage.Poll ? PendingPoll.MAX_WAIT : Duration.ZERO;
+    Cancellable timer =
+        loop.schedule(maxWait.plus(MetadataClient.STALL_TIMEOUT), () -> control.suspectPeer(peer));
+    return sendRequest(worker, request)
+        .whenComplete(
+            (answer, _) -> {
+              if (!(answer instanceof RpcMessage.Unavailable)) {
+                timer.cancel();
+              }
+            });
   }
 
   private CompletableFuture<RpcMessage.Body> sendRequest(NodeId worker, RpcMessage.Body request) {

@@ -36,6 +36,18 @@ class CoordinatorLookupTest {
     }
   }
 
+  @Test
+  void reportsRepeatedLookupsAsASignOfAnUnreachableWorker() throws IOException {
+    try (var client = connectClient("librdkafka")) {
+      await()
+          .untilAsserted(
+              () -> {
+                findCoordinator(client);
+                assertThat(cluster.refreshingHosts).contains("127.0.0.1");
+              });
+    }
+  }
+
   private RawClient connectClient(String softwareName) throws IOException {
     var client = new RawClient(cluster.getPort(0));
     var request = new ApiVersionsRequestData().setClientSoftwareName(softwareName);

@@ -50,6 +50,7 @@ public final class FakeCluster implements AfterEachCallback {
   static final String OUTPUT = "output";
 
   final List<String> refusals = new CopyOnWriteArrayList<>();
+  final List<String> refreshingHosts = new CopyOnWriteArrayList<>();
   private final List<Throwable> failures = new CopyOnWriteArrayList<>();
   private final NettyEventLoop loop = new NettyEventLoop("fake-cluster", failures::add);
   private final List<KafkaGateway> gateways = new ArrayList<>();
@@ -240,6 +241,11 @@ public final class FakeCluster implements AfterEachCallback {
     @Override
     public ClientObserver getClientObserver() {
       return new ClientObserver() {
+        @Override
+        public void onMetadataRefresh(String host, String clientId) {
+          refreshingHosts.add(host);
+        }
+
         @Override
         public void onConnectionsRefused(String description) {
           refusals.add(description);

@@ -6,7 +6,7 @@ public interface ClientObserver {
 
   default void onBytesReceived() {}
 
-  /** Reports a metadata request of a running client, which also sends one after each timeout. */
+  /** Reports a running client's lookup of metadata or a coordinator, as follows each timeout. */
   default void onMetadataRefresh(String host, String clientId) {}
 
   /** Reports, once a second at most, that the gateway has refused connections at its limit. */
