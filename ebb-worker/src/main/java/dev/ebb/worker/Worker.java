@@ -264,6 +264,7 @@ public final class Worker implements AutoCloseable {
                 groupCommit::getSlowestReplica),
             this::isIsolated,
             uptime::getUptimeMs,
+            control.getSelf().hasMoved(),
             new ForwarderMonitor(loop, network),
             this::addReadyChannel,
             this::requestFlush,

@@ -119,6 +119,28 @@ class ForwarderStallTest {
     assertBacklogIsInTime();
   }
 
+  /** The previous owner forwards the batches of the first second, and redirects the producer. */
+  @Test
+  void waitsForADirectProducerAfterAMigrationToANodeWithANewAddress() {
+    producer.forwarder = null;
+    NodeId owner = getOwner();
+    for (SimulatedNode node :
+        cluster.listNodes(each -> each.isWorker() && !each.getId().equals(owner))) {
+      node.stop(Machine::kill);
+      node.changeIpAddresses();
+      node.start();
+      simulation.runFor(Duration.ofSeconds(5));
+    }
+    streamRecords();
+    cluster.submit(new OperatorRequest.Drain(owner, /* isCancelled= */ false));
+    simulation.runUntil(() -> !getOwner().equals(owner), Duration.ofSeconds(30));
+    simulation.runFor(Duration.ofSeconds(1));
+    producer.isBlocked = true;
+    simulation.runFor(Duration.ofSeconds(30));
+
+    assertBacklogIsInTime();
+  }
+
   @Test
   void delaysNoWindowAndStopsPollingAfterTheProducerHasFinished() {
     streamRecords();

@@ -35,6 +35,12 @@ public record IngressStall(
    */
   public static final long ACTIVE_PRODUCERS_ID = Long.MIN_VALUE + 1;
 
+  /**
+   * As a refused producer, it stands for all active ones, which may wait for their request timeouts
+   * at a former address of the task's new owner. It occurs from feature level 5 on.
+   */
+  public static final long MISDIRECTED_PRODUCERS_ID = Long.MIN_VALUE + 2;
+
   /** Each kind includes the earlier ones. The ordinals are logged. */
   public enum Kind {
     /** Only the listed producers were held back. */

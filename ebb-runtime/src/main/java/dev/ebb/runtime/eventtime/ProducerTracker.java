@@ -185,6 +185,8 @@ public final class ProducerTracker {
     for (long id : stall.refusedProducerIds()) {
       if (id == IngressStall.ACTIVE_PRODUCERS_ID && stall.hasRefusedActiveProducers()) {
         waitForActiveProducers(hold, MAX_BACKOFF_MS);
+      } else if (id == IngressStall.MISDIRECTED_PRODUCERS_ID) {
+        waitForActiveProducers(hold, RECONNECT_TIMEOUT_MS);
       } else {
         waitForProducer(id, hold, MAX_BACKOFF_MS);
       }

@@ -159,7 +159,8 @@ public final class SendTimeTracker {
   }
 
   private static long getMaxBackoffMs(IngressStall stall) {
-    if (stall.kind() == IngressStall.Kind.DISCONNECTION) {
+    if (stall.kind() == IngressStall.Kind.DISCONNECTION
+        || stall.refusedProducerIds().contains(IngressStall.MISDIRECTED_PRODUCERS_ID)) {
       return ProducerTracker.RECONNECT_TIMEOUT_MS;
     }
     boolean isMigration = stall.durationMs() == 0;

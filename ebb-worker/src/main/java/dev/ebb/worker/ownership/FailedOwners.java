@@ -61,10 +61,19 @@ final class FailedOwners implements PreviousOwners {
 
   private boolean hasMoved(NodeId node) {
     Member member = worker.control().getMember(node);
-    if (member != null && member.hasMoved() && !writers.contains(member.getIncarnation())) {
+    if (member != null && member.hasMoved() && !isOnlyWriterOfItsNode(member)) {
       movedNodes.add(node);
     }
     return movedNodes.contains(node);
+  }
+
+  /** Such a member moved before it wrote the log, so no client waits for its former address. */
+  private boolean isOnlyWriterOfItsNode(Member member) {
+    return writers.stream()
+        .filter(writer -> writer.node().equals(member.getNodeId()))
+        .distinct()
+        .toList()
+        .equals(List.of(member.getIncarnation()));
   }
 
   private boolean isFenced(NodeId node) {

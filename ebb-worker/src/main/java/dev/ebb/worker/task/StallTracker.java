@@ -18,6 +18,9 @@ final class StallTracker {
   /** Beyond this many refused or delayed producers, the next block waits for all. */
   private static final int MAX_LISTED_PRODUCERS = 1024;
 
+  /** After a migration, the previous owner forwards batches for less than this. */
+  private static final long MAX_REDIRECT_TIME_MS = 2000;
+
   private final LongSet refusedProducerIds = new LongLinkedOpenHashSet();
   private final LongSet delayedProducerIds = new LongLinkedOpenHashSet();
 
@@ -45,6 +48,12 @@ final class StallTracker {
 
   /** Until when a producer that no owner has seen may be waiting for a failed one. */
   private long unknownProducerEndMs;
+
+  /** Whether the redirected producers may try a former address of this worker. */
+  private boolean hasMisdirectedProducers;
+
+  /** The time of the first block after such a migration, or 0. */
+  private long redirectStartMs;
 
   /** Sets the task's failed owners. */
   void watchPreviousOwners(PreviousOwners owners) {
@@ -135,6 +144,24 @@ final class StallTracker {
     refusedProducerIds.addAll(handover.refusedProducerIds());
     if (uptimeMs < ProducerTracker.RECONNECT_TIMEOUT_MS) {
       refusedProducerIds.add(IngressStall.ACTIVE_PRODUCERS_ID);
+    }
+  }
+
+  /** Call it after {@link #recordMigration}, if this worker has just had another address. */
+  void expectMisdirectedProducers() {
+    hasMisdirectedProducers = true;
+  }
+
+  /**
+   * Call it for each block. It renews the wait until the redirects have ended, since a forwarded
+   * batch looks like its producer's return.
+   */
+  void recordMisdirectedProducers() {
+    if (hasMisdirectedProducers) {
+      redirectStartMs = redirectStartMs == 0 ? updateTimeMs : redirectStartMs;
+      hasMisdirectedProducers = updateTimeMs - redirectStartMs < MAX_REDIRECT_TIME_MS;
+      refusedProducerIds.add(IngressStall.MISDIRECTED_PRODUCERS_ID);
+      addStall(Kind.PAUSE, redirectStartMs, updateTimeMs, 0);
     }
   }
 

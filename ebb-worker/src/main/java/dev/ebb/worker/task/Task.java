@@ -4,6 +4,7 @@ import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.control.TaskReport;
 import dev.ebb.cluster.metadata.FailedRecord;
 import dev.ebb.runtime.eventtime.IngressStall;
+import dev.ebb.runtime.eventtime.ProducerTracker;
 import dev.ebb.runtime.graph.Topology;
 import dev.ebb.runtime.keyed.TaskState;
 import dev.ebb.runtime.operator.BoundedOutput;
@@ -476,6 +477,10 @@ public final class Task implements AdmittingTask {
   public void restoreTransientState(TransientState restored) {
     stalls.recordMigration(
         restored.stall(), inbox.getBlockTimeMs(), services.uptimeMs().getAsLong());
+    if (services.hasMoved()
+        && services.uptimeMs().getAsLong() < ProducerTracker.MAX_REQUEST_TIMEOUT_MS) {
+      stalls.expectMisdirectedProducers();
+    }
     stalls.continueFailoverWait(restored.getFailoverWait());
     ingress.getForwardedProducers().restoreHandover(restored.forwardedProducers());
     long taskTimeMs = inbox.readTimeMs(services.loop().getWallTimeMs());
@@ -796,6 +801,7 @@ public final class Task implements AdmittingTask {
     if (tracksProducers) {
       ingress.recordDelays();
       ingress.getForwardedProducers().reportStalls(stalls::recordForwarderStall);
+      stalls.recordMisdirectedProducers();
       stalls.recordSilentOwners();
     }
     IngressStall stall = stalls.takeStall();

@@ -21,6 +21,7 @@ import java.util.function.Supplier;
  * @param mayCallServices false in a warm-up
  * @param isIsolated whether the worker refuses all clients
  * @param uptimeMs the time since the worker joined, or was last isolated or paused
+ * @param hasMoved whether the node's previous incarnation had other IP addresses
  * @param onChannelReady receives a channel when it gets slices to send
  * @param flushRequester sends a request to its target's owner, or loses it
  * @param mayBeLoadingTable takes the name of a table
@@ -38,6 +39,7 @@ public record TaskServices(
     Tracer tracer,
     BooleanSupplier isIsolated,
     LongSupplier uptimeMs,
+    boolean hasMoved,
     ForwarderMonitor forwarderMonitor,
     Consumer<Channel> onChannelReady,
     Consumer<FlushRequest> flushRequester,
