@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a deploy reports for descriptors that a call creates. It needs jars, but no cluster. */
 class CreatedStatesTest {
@@ -29,6 +30,7 @@ class CreatedStatesTest {
       public class Demo implements PipelineDefinition {
         static final List<String> ALL = List.of("other", "NAME");
         String field = "NAME";
+        final StringBuilder builder = new StringBuilder();
 
         enum Kind { NAME }
 
@@ -109,6 +111,16 @@ class CreatedStatesTest {
     String body = "context.getState(create(%s))";
 
     assertThat(listChanges(body.formatted(before), body.formatted(after), "total"))
+        .extracting(Change::severity)
+        .containsOnly(Change.Severity.LOSSY);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"builder.append(%s)", "builder.append(record).append(%s)"})
+  void reportsNameThatABuilderInAFieldForms(String append) throws IOException {
+    String body = append + "; context.getState(create(builder.toString()))";
+
+    assertThat(listChanges(body.formatted("\"a\""), body.formatted("\"b\""), "total"))
         .extracting(Change::severity)
         .containsOnly(Change.Severity.LOSSY);
   }

@@ -76,6 +76,9 @@ final class MethodInterpreter {
   /** For each lambda that the method creates, what its callers pass to it. */
   private final Map<Value, Value> argumentsByLambda = new HashMap<>();
 
+  /** For each value that was read from a field, or appended to one's builder, that field. */
+  private final Map<Value, Value> fieldsByValue = new HashMap<>();
+
   private MethodInterpreter(ValueFlow flow, Class<?> owner, MethodId method) {
     this.flow = flow;
     this.owner = owner;
@@ -161,6 +164,7 @@ final class MethodInterpreter {
   private void accessField(FieldInstruction access) {
     Value field =
         Reflection.findField(owner, access.field()).map(flow::getField).orElseGet(Value::new);
+    fieldsByValue.put(field, field);
     switch (access.opcode()) {
       case GETSTATIC -> push(field);
       case GETFIELD -> {
@@ -188,6 +192,11 @@ final class MethodInterpreter {
         && (call.typeSymbol().returnType().equals(call.owner().asSymbol())
             || call.name().equalsString("<init>"))) {
       frame.replaceBuilder(operands.getFirst(), result);
+      Value field = fieldsByValue.get(operands.getFirst());
+      if (field != null) {
+        field.addInput(result); // Its next read has the appended part.
+        fieldsByValue.put(result, field);
+      }
     }
     if (TypeKind.from(call.typeSymbol().returnType()) != TypeKind.VOID) {
       push(result);
