@@ -20,7 +20,6 @@ import org.apache.avro.Conversions;
 import org.apache.avro.LogicalType;
 import org.apache.avro.LogicalTypes;
 import org.apache.avro.Schema;
-import org.apache.avro.Schema.Type;
 import org.apache.avro.SystemLimitException;
 import org.apache.avro.generic.GenericData;
 import org.apache.avro.generic.GenericDatumReader;
@@ -84,15 +83,16 @@ final class SchemaResolver {
             Conversions.convertToLogicalType(raw.readValue(input), target, logical, conversion);
   }
 
+  @SuppressWarnings("ByteBufferBackingArray") // Avro allocates each buffer at its exact size.
   private Reader resolveEncoding(Schema writer, Schema reader, String location) {
-    Type written = writer.getType();
+    Schema.Type written = writer.getType();
     return switch (reader.getType()) {
       case NULL -> _ -> null;
       case BOOLEAN -> BinaryDecoder::readBoolean;
       case INT -> BinaryDecoder::readInt;
       case LONG -> BinaryDecoder::readLong; // An int has the same encoding.
       case FLOAT ->
-          written == Type.FLOAT
+          written == Schema.Type.FLOAT
               ? BinaryDecoder::readFloat
               : input -> convertInteger(input.readLong(), number -> (float) number, location);
       case DOUBLE ->
