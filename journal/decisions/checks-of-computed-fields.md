@@ -21,7 +21,7 @@ Likewise, no finite set of synthetic keys covers every `equals`.
 
 Only the schema passes through all wrappers of a codec, so a refused class has `RefusedFields` as its list of fields. That list equals the plain one, and is stored like it.
 `CodecValidator` looks for it at a first start, at a deploy and in `TestDriver`. `DerivedFieldCheck` stays for the forms that always made the derivation itself fail.
-A class in an untyped field is seen only at run time, and is refused when it is encoded, from level 5 on.
+A class in an untyped field is seen only at run time, and is refused when it is encoded, by a pipeline version that was deployed at level 5.
 
 ## Cost
 

@@ -20,10 +20,7 @@ record FieldFlow(String methodName, List<Step> steps, List<MethodModel> calledMe
     /** A source: a hash code that may differ between JVMs. */
     HASH_CODE,
 
-    /** A source: the int 1, which is also {@code true}. */
-    ONE,
-
-    /** An alias: the method's receiver. */
+    /** An alias and a source: the method's receiver. */
     THIS
   }
 

@@ -46,6 +46,16 @@ final class FieldFlowCheck {
           "(add|offer|increment|decrement|accumulate|getAnd|compareAnd)\\w*|\\w+AndGet"
               + "|push|merge|compute|computeIfPresent|append|set|flip|put|putAll");
 
+  /** These test their argument for null. */
+  private static final Pattern NULL_TESTS =
+      Pattern.compile("ofNullable|requireNonNullElse(Get)?|isNull|nonNull");
+
+  private static final Pattern CLEARING_METHODS = Pattern.compile("clear|setLength|delete");
+
+  /** By the JDK's convention, only the live iterators compare such a field. */
+  private static final Pattern MODIFICATION_COUNTS =
+      Pattern.compile(".*(mod|modification|mutation)Count");
+
   private final ClassCode code;
   private final List<Field> storedFields;
   private final List<Field> omittedFields;
@@ -69,6 +79,7 @@ final class FieldFlowCheck {
   private Optional<Refusal> checkField(Field field, String path) {
     if (isContainer(field)
         && code.getFields().size() > 1
+        && !field.getDeclaringClass().isRecord()
         && flows.get().stream().anyMatch(flow -> storesView(flow, field))) {
       return Optional.of(
           new Refusal(
@@ -129,21 +140,24 @@ final class FieldFlowCheck {
   }
 
   /**
-   * One object in two fields is decoded as one only if they declare the same type. An omitted field
-   * is wrong only if a constructor assigns it, since the decoder then replaces the other field.
+   * One object in two fields is decoded as one only if they declare the same type. Only a
+   * constructor shows a lasting view, and not if it chooses among its parameters.
    */
   private boolean storesView(FieldFlow flow, Field field) {
-    boolean isStored = storedFields.contains(field);
+    if (!flow.isConstructor()) {
+      return false;
+    }
+    boolean hasBranch = flow.streamSteps(Branch.class).findAny().isPresent();
     for (Field other : storedFields) {
-      if (other.equals(field) || !(isStored || flow.isConstructor())) {
+      if (other.equals(field)) {
         continue;
       }
       var aliases = new ArrayList<Object>(List.of(other));
       flow.streamValues(other).forEach(value -> aliases.addAll(value.aliases()));
       boolean copiesAlias =
-          flow.isConstructor()
-              && !(isStored && field.getGenericType().equals(other.getGenericType()));
+          !(storedFields.contains(field) && field.getGenericType().equals(other.getGenericType()));
       if (flow.streamValues(field)
+          .filter(value -> !(hasBranch && value.sources().contains(Mark.PARAMETER)))
           .anyMatch(
               value ->
                   !Collections.disjoint(aliases, value.viewedAliases())
@@ -154,16 +168,26 @@ final class FieldFlowCheck {
     return false;
   }
 
+  /** A hash is data, such as a checksum or a bucket, unless {@code hashCode} reads only it. */
   private boolean cachesHashCode(Field field) {
     return HASH_TYPES.contains(field.getType())
-        && ComparedFields.listFlows(code).stream().anyMatch(flow -> flow.readsField(field))
+        && storedFields.size() > 1
+        && code.getMethods().stream()
+            .filter(method -> method.methodName().equalsString("hashCode"))
+            .limit(1)
+            .map(method -> FlowInterpreter.interpretMethod(code, method))
+            .anyMatch(
+                flow ->
+                    storedFields.stream().filter(flow::readsField).toList().equals(List.of(field)))
         && flows.get().stream()
             .flatMap(flow -> flow.streamValues(field))
             .anyMatch(value -> value.sources().contains(Mark.HASH_CODE));
   }
 
   private boolean losesUpdates(Field field) {
-    return flows.get().stream().anyMatch(flow -> updatesField(flow, field))
+    return !MODIFICATION_COUNTS.matcher(field.getName()).matches()
+        && flows.get().stream().anyMatch(flow -> updatesField(flow, field))
+        && flows.get().stream().noneMatch(flow -> drainsField(flow, field))
         && flows.get().stream().anyMatch(flow -> readsEarlierValue(flow, field))
         && flows.get().stream().noneMatch(flow -> rebuildsField(flow, field));
   }
@@ -185,15 +209,12 @@ final class FieldFlowCheck {
     // Such a field records what the cache beside it was computed for.
     boolean guardsCache =
         omittedFields.stream()
-            .anyMatch(other -> !holdsData(other) && flow.streamValues(other).findAny().isPresent());
-    boolean setsFlag =
-        field.getType() == boolean.class
-            && omittedFields.size() == 1
-            && value.sources().contains(Mark.ONE);
+            .filter(other -> flow.streamValues(other).findAny().isPresent())
+            .anyMatch(other -> !holdsData(other) || rebuildsField(flow, other));
     return value.sources().contains(field)
         || (holdsData(field)
             && !guardsCache
-            && (setsFlag || value.sources().contains(Mark.PARAMETER) || hasStoredSource(value)));
+            && (value.sources().contains(Mark.PARAMETER) || hasStoredSource(value)));
   }
 
   /** A {@code put} fills a cache if a lookup precedes it, and an array is a buffer. */
@@ -218,6 +239,16 @@ final class FieldFlowCheck {
         && (aliases.contains(field) || aliases.contains(new Element(field)));
   }
 
+  /** A method that uses the content of {@code field} and clears it shows a scratch buffer. */
+  private static boolean drainsField(FieldFlow flow, Field field) {
+    return Collections.frequency(flow.steps(), new Read(field)) > 1
+        && flow.streamSteps(Call.class)
+            .anyMatch(
+                call ->
+                    call.receiver().aliases().contains(field)
+                        && CLEARING_METHODS.matcher(call.name()).matches());
+  }
+
   /** Returns false for a method that overwrites or clears {@code field} first. */
   private static boolean readsEarlierValue(FieldFlow flow, Field field) {
     boolean isRead = false;
@@ -227,7 +258,9 @@ final class FieldFlowCheck {
         break;
       }
       if (step instanceof Call call && call.receiver().aliases().contains(field)) {
-        return !call.name().matches("clear|setLength");
+        return field.getType().isArray()
+            ? call.arguments().sources().contains(field) || !call.name().equals("put")
+            : !CLEARING_METHODS.matcher(call.name()).matches();
       }
     }
     return isRead;
@@ -239,17 +272,17 @@ final class FieldFlowCheck {
     boolean readsStoredField = false;
     for (Step step : flow.steps()) {
       switch (step) {
-        case Branch(Value condition) ->
-            isGuarded |=
-                !condition.sources().contains(Mark.PARAMETER)
-                    && !Collections.disjoint(condition.sources(), omittedFields);
+        case Branch(Value condition) -> isGuarded |= isGuard(condition);
         case Read(Field source) -> readsStoredField |= isGuarded && storedFields.contains(source);
         case Assignment(Field target, Value value) -> {
-          if (readsStoredField && target.equals(field) && isRebuilt(value, field)) {
+          boolean usesObject = hasStoredSource(value) || value.sources().contains(Mark.THIS);
+          if (target.equals(field)
+              && ((isGuarded && usesObject) || (readsStoredField && isRebuilt(value, field)))) {
             return true;
           }
         }
         case Call call -> {
+          isGuarded |= NULL_TESTS.matcher(call.name()).matches() && isGuard(call.arguments());
           if (readsStoredField && isMutation(call, field) && isRebuilt(call.arguments(), field)) {
             return true;
           }
@@ -257,6 +290,11 @@ final class FieldFlowCheck {
       }
     }
     return false;
+  }
+
+  private boolean isGuard(Value condition) {
+    return !condition.sources().contains(Mark.PARAMETER)
+        && !Collections.disjoint(condition.sources(), omittedFields);
   }
 
   private boolean isRebuilt(Value value, Field field) {

@@ -63,7 +63,7 @@ final class FlowInterpreter {
 
   /** Their hash codes are specified. */
   private static final Pattern STABLE_HASH_OWNERS =
-      Pattern.compile("java/lang/(String|Integer|Long|Double|Boolean)");
+      Pattern.compile("java/lang/(String|Integer|Long|Double|Boolean)|java/util/UUID");
 
   /** A long or a double has two entries of the stack. */
   private record Frame(List<Value> stack, Map<Integer, Value> locals) {
@@ -107,6 +107,7 @@ final class FlowInterpreter {
     if (!method.flags().has(AccessFlag.STATIC)) {
       arguments.add(createValue());
       arguments.getFirst().aliases().add(Mark.THIS);
+      arguments.getFirst().sources().add(Mark.THIS);
     }
     for (int index = 0; index < method.methodTypeSymbol().parameterCount(); index++) {
       arguments.add(createValue());
@@ -146,13 +147,7 @@ final class FlowInterpreter {
 
   private void interpretElement(CodeElement element) {
     switch (element) {
-      case ConstantInstruction constant -> {
-        Value value = createValue();
-        if (constant.opcode() == Opcode.ICONST_1) {
-          value.sources().add(Mark.ONE);
-        }
-        push(value, constant.typeKind());
-      }
+      case ConstantInstruction constant -> computeValue(0, constant.typeKind());
       case LoadInstruction load ->
           push(frame.locals.computeIfAbsent(load.slot(), _ -> createValue()), load.typeKind());
       case StoreInstruction store -> frame.locals.put(store.slot(), pop(store.typeKind()));
@@ -226,7 +221,16 @@ final class FlowInterpreter {
       case PUTSTATIC -> pop(kind);
       case GETFIELD -> {
         List<Value> receiver = popEntries(1);
-        push(field.map(this::readField).orElseGet(() -> Value.computeFrom(receiver)), kind);
+        // A constructor that reads another instance copies it.
+        boolean isCopied =
+            callStack.getFirst().methodName().equalsString(ConstantDescs.INIT_NAME)
+                && !receiver.getFirst().aliases().contains(Mark.THIS);
+        push(
+            field
+                .filter(_ -> !isCopied)
+                .map(this::readField)
+                .orElseGet(() -> Value.computeFrom(receiver)),
+            kind);
       }
       default -> {
         Value value = pop(kind);
@@ -264,11 +268,19 @@ final class FlowInterpreter {
         target.isPresent()
             ? inlineMethod(target.get(), operands)
             : callOutside(name, isStatic, operands);
-    if (name.matches("hash|hashCode|deepHashCode|identityHashCode")
-        && !STABLE_HASH_OWNERS.matcher(call.owner().asInternalName()).matches()) {
+    if (target.isEmpty() && mayReturnUnstableHash(call)) {
       result.sources().add(Mark.HASH_CODE);
     }
     push(result, TypeKind.from(call.typeSymbol().returnType()));
+  }
+
+  private static boolean mayReturnUnstableHash(InvokeInstruction call) {
+    String owner = call.owner().asInternalName();
+    return call.name().equalsString("hash")
+        ? owner.equals("java/util/Objects")
+        : call.name().stringValue().matches("hashCode|deepHashCode|identityHashCode")
+            && !STABLE_HASH_OWNERS.matcher(owner).matches()
+            && !call.type().stringValue().matches("\\(\\[[BCDFIJSZ]\\)I");
   }
 
   private Value callOutside(String name, boolean isStatic, List<Value> operands) {
@@ -293,7 +305,9 @@ final class FlowInterpreter {
   private void addCall(String name, Value receiver, List<Value> arguments) {
     Value merged = Value.merge(arguments);
     steps.add(new Call(name, receiver, merged));
-    receiver.sources().addAll(merged.sources());
+    if (!receiver.aliases().contains(Mark.THIS)) {
+      receiver.sources().addAll(merged.sources());
+    }
   }
 
   /** Such a site creates a lambda, concatenates strings, or implements a record's method. */

@@ -14,8 +14,10 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
@@ -88,13 +90,13 @@ class FieldFlowCheckTest {
     }
   }
 
-  static final class Flag {
-    transient boolean lost;
+  static final class Previous {
+    transient Long lost;
 
-    boolean markFirst() {
-      boolean isFirst = !lost;
-      lost = true;
-      return isFirst;
+    long computeDelta(long value) {
+      long delta = lost == null ? 0 : value - lost;
+      lost = value;
+      return delta;
     }
   }
 
@@ -147,9 +149,11 @@ class FieldFlowCheckTest {
   }
 
   static final class WideHash {
+    final DayOfWeek day;
     final long lost;
 
     WideHash(DayOfWeek day) {
+      this.day = day;
       lost = day.hashCode();
     }
 
@@ -167,6 +171,16 @@ class FieldFlowCheckTest {
   record HashedRecord(DayOfWeek day, int lost) {
     HashedRecord(DayOfWeek day) {
       this(day, Objects.hash(day));
+    }
+
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof HashedRecord record && record.day == day;
+    }
+
+    @Override
+    public int hashCode() {
+      return lost;
     }
   }
 
@@ -272,6 +286,101 @@ class FieldFlowCheckTest {
     }
   }
 
+  record Block(long hash, long parentHash) {
+    Block(Block parent, long hash) {
+      this(hash, parent.hash());
+    }
+  }
+
+  record Bucket(String user, int bucket) {
+    Bucket(String user) {
+      this(user, Math.floorMod(Objects.hash(user), 100));
+    }
+  }
+
+  static final class LazyTexts {
+    String text = "1";
+    transient Integer parsed;
+    transient String stripped;
+    transient String repeated;
+    transient String upper;
+
+    int getParsed() {
+      String source = text;
+      if (parsed == null) {
+        parsed = Integer.parseInt(source);
+      }
+      return parsed;
+    }
+
+    String getStripped() {
+      return stripped = Objects.requireNonNullElseGet(stripped, () -> text.strip());
+    }
+
+    String getRepeated() {
+      return Optional.ofNullable(repeated).orElseGet(() -> repeated = text.repeat(2));
+    }
+
+    String getUpper(Locale locale) {
+      if (upper == null) {
+        upper = text.toUpperCase(locale);
+      }
+      return upper;
+    }
+  }
+
+  static final class LastResult {
+    String text = "a";
+    transient int lastCount;
+    transient String result;
+
+    String repeatText(int count) {
+      if (result == null || count != lastCount) {
+        result = text.repeat(count);
+        lastCount = count;
+      }
+      return result;
+    }
+  }
+
+  static final class Scratch extends Values {
+    final transient List<Long> sorted = new ArrayList<>();
+    final transient long[] sums = new long[2];
+
+    long computeSum() {
+      sorted.addAll(values);
+      Collections.sort(sorted);
+      sums[0] = sorted.getFirst();
+      sums[1] = sums[0] + sorted.getLast();
+      sorted.clear();
+      return sums[1];
+    }
+  }
+
+  static final class ChangeTracker extends Values {
+    transient int modCount;
+
+    void addValue(long value) {
+      values.add(value);
+      modCount++;
+    }
+  }
+
+  record Recipients(List<String> to, List<String> replyTo) {
+    Recipients {
+      to = Collections.unmodifiableList(to);
+      replyTo = Collections.unmodifiableList(replyTo == null ? to : replyTo);
+    }
+  }
+
+  static final class Successor extends Values {
+    final List<Long> previousValues;
+
+    Successor(Successor previous) {
+      previousValues = Collections.unmodifiableList(previous.values);
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(
       classes = {
@@ -282,7 +391,7 @@ class FieldFlowCheckTest {
         Groups.class,
         Tally.class,
         Sequence.class,
-        Flag.class,
+        Previous.class,
         Doubled.class,
         UpdatedOutside.class,
         ViewOfLocal.class,
@@ -308,7 +417,15 @@ class FieldFlowCheckTest {
         LazyHash.class,
         Memo.class,
         Buffers.class,
-        Copies.class
+        Copies.class,
+        Block.class,
+        Bucket.class,
+        LazyTexts.class,
+        LastResult.class,
+        Scratch.class,
+        ChangeTracker.class,
+        Recipients.class,
+        Successor.class
       })
   void acceptsCachesBuffersAndCopies(Class<?> type) {
     assertThatNoException().isThrownBy(() -> RefusedFields.checkCodec(Codecs.ofFields(type)));

@@ -65,9 +65,12 @@ class ObjectGraphsTest {
     final Set<Line> openLines = new LinkedHashSet<>();
   }
 
+  record Sku(String code, List<Integer> sizes) {}
+
   static final class Line {
     final Order order;
     final int number;
+    final Sku sku = new Sku("shirt", List.of(40));
 
     Line(Order order, int number) {
       this.order = order;
@@ -76,12 +79,12 @@ class ObjectGraphsTest {
 
     @Override
     public boolean equals(@Nullable Object other) {
-      return other instanceof Line line && line.number == number;
+      return other instanceof Line line && line.number == number && line.sku.equals(sku);
     }
 
     @Override
     public int hashCode() {
-      return number;
+      return number + sku.hashCode();
     }
   }
 
