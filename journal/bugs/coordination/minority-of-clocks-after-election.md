@@ -7,9 +7,11 @@
 **Fix.** An absent node may have any time. The lower bound is the time that a majority of all expected nodes has reached, and the upper one likewise.
 The proposed fix, the median once a majority has reported, is not enough: the median of the first three can be one of the two wrong clocks.
 
+A stricter simulation then failed: two paused standbys were fenced after 3 s, and the two wrong clocks were a majority of the rest. A node that has left now counts for another minute.
+
 A process runs no task before it has bounds, so the rule alone would have stopped a cluster that restarts with most of its workers missing. After 3 s without a majority,
 the leader therefore gives its own cluster time, or, if it has none, the earliest present clock. Neither moves a running node back.
 
-**Cost.** Such a restart takes up to 3 s longer.
+**Cost.** Such a restart takes up to 3 s longer. For a minute after half of the nodes have left, the time follows no jump.
 
 **Tests.** `ClockQuorumTest`, and `ClockJumpTest.minorityOfWrongClocksChangesNoOutputWhileOthersAreAbsent`.

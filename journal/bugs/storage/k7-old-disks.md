@@ -11,4 +11,4 @@
 | Record the end in the store while there is no quorum | Would shorten that case to a second, and leave the argument intact. |
 | Always wait for the third replica | Saves the case of two old disks, but a node that stays down after a power loss would block its peers' tasks. |
 
-The last was [built later](../../decisions/seal-waits-for-every-replica.md). See also [lost-metadata.md](../../decisions/lost-metadata.md).
+The last was [built later](../../decisions/seal-waits-for-every-replica.md). See also [lost-metadata.md](../../decisions/lost-metadata.md). Since then, the loss is silent [only after a reboot](../../decisions/witnesses-of-old-disks.md).

@@ -31,6 +31,9 @@ final class ClockQuorum {
   /** Every running node has reached a new leader by then. */
   private static final long MAJORITY_TIMEOUT_MS = 3000;
 
+  /** A pause gets a standby fenced and a worker released, which must not shrink the majority. */
+  private static final long DEPARTURE_DELAY_MS = 60_000;
+
   /** Leaves room for the tolerance that a node adds. */
   private static final long UNBOUNDED_MS = Long.MAX_VALUE / 2;
 
@@ -41,6 +44,7 @@ final class ClockQuorum {
   private final Supplier<Collection<NodeId>> expectedNodes;
   private final long startMs;
   private final Map<NodeId, Sample> samples = new HashMap<>();
+  private final Map<NodeId, Long> lastExpectedTimesMs = new HashMap<>();
   private final Set<NodeId> skewedNodes = new HashSet<>();
   private long[] sortedOffsetsMs = {};
 
@@ -70,7 +74,7 @@ final class ClockQuorum {
     if (monotonicMs >= nextUpdateMs) {
       nextUpdateMs = monotonicMs + UPDATE_INTERVAL_MS;
       samples.values().removeIf(sample -> monotonicMs - sample.monotonicMs > SAMPLE_TIMEOUT_MS);
-      updateBounds();
+      updateBounds(monotonicMs);
     }
     if (offsetBounds != null) {
       return new ClusterClock.Bounds(
@@ -97,9 +101,11 @@ final class ClockQuorum {
   }
 
   /** An absent node may have any time, so it counts neither for a step forward nor for one back. */
-  private void updateBounds() {
+  private void updateBounds(long monotonicMs) {
     sortedOffsetsMs = samples.values().stream().mapToLong(Sample::offsetMs).sorted().toArray();
-    var nodes = new HashSet<>(expectedNodes.get());
+    expectedNodes.get().forEach(node -> lastExpectedTimesMs.put(node, monotonicMs));
+    lastExpectedTimesMs.values().removeIf(timeMs -> monotonicMs - timeMs > DEPARTURE_DELAY_MS);
+    var nodes = new HashSet<>(lastExpectedTimesMs.keySet());
     nodes.addAll(samples.keySet());
     int majority = Math.max(MIN_SAMPLE_COUNT, nodes.size() / 2 + 1);
     if (sortedOffsetsMs.length >= majority) {

@@ -179,7 +179,8 @@ public final class Coordinator implements AutoCloseable {
 
   /** The future fails with {@link NotLeaderException} on a follower. */
   public CompletableFuture<List<CoordinatorStatus>> listCoordinators() {
-    return CompletableFuture.supplyAsync(() -> createChanges().listCoordinators(), loop);
+    return CompletableFuture.supplyAsync(this::createChanges, loop)
+        .thenComposeAsync(CoordinatorChanges::listCoordinators, loop);
   }
 
   /**
@@ -237,7 +238,10 @@ public final class Coordinator implements AutoCloseable {
   private CoordinatorChanges createChanges() {
     requireLeader();
     return new CoordinatorChanges(
-        consensus, state.getMembership(), Objects.requireNonNull(leadership.leader()));
+        consensus,
+        Objects.requireNonNull(proposer),
+        state.getMembership(),
+        Objects.requireNonNull(leadership.leader()));
   }
 
   private static boolean isNewCheckpoint(Command command) {

@@ -7,24 +7,45 @@ import dev.ebb.coordinator.consensus.Consensus;
 import dev.ebb.coordinator.state.Membership;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 
 /** Adds and removes coordinators, and refuses a change that would end the quorum. */
 final class CoordinatorChanges {
   private final Consensus consensus;
+  private final Proposer proposer;
   private final Membership membership;
   private final NodeId leader;
 
-  CoordinatorChanges(Consensus consensus, Membership membership, NodeId leader) {
+  CoordinatorChanges(Consensus consensus, Proposer proposer, Membership membership, NodeId leader) {
+    this.proposer = proposer;
     this.consensus = consensus;
     this.membership = membership;
     this.leader = leader;
   }
 
   /** Returns the coordinators, and the running nodes that could become one. */
-  List<CoordinatorStatus> listCoordinators() {
+  CompletableFuture<List<CoordinatorStatus>> listCoordinators() {
+    return findCurrentFollowers().thenApply(this::listStatuses);
+  }
+
+  /**
+   * A process may run although its Raft log has failed, so only a new entry shows who takes part.
+   */
+  private CompletableFuture<Set<NodeId>> findCurrentFollowers() {
+    Set<NodeId> running =
+        consensus.getMembers().keySet().stream()
+            .filter(node -> !node.equals(leader) && isRunning(node))
+            .collect(Collectors.toSet());
+    return proposer
+        .submit(Proposer.NO_OPERATION)
+        .thenCompose(_ -> consensus.findCurrentFollowers(running));
+  }
+
+  private List<CoordinatorStatus> listStatuses(Set<NodeId> followers) {
     var statuses = new TreeMap<NodeId, CoordinatorStatus>();
     for (Member member : listRunningCandidates()) {
       statuses.put(
@@ -38,7 +59,8 @@ final class CoordinatorChanges {
         .getMembers()
         .forEach(
             (node, address) -> {
-              String state = node.equals(leader) ? "leader" : isRunning(node) ? "follower" : "down";
+              String state =
+                  node.equals(leader) ? "leader" : followers.contains(node) ? "follower" : "down";
               statuses.put(node, createStatus(node, address, state));
             });
     return List.copyOf(statuses.values());
@@ -69,24 +91,36 @@ final class CoordinatorChanges {
     if (members.isEmpty()) {
       throw new IllegalArgumentException("cannot remove " + node + ": it is the only coordinator");
     }
-    List<NodeId> running = members.keySet().stream().filter(this::isRunning).toList();
+    return findCurrentFollowers().thenCompose(followers -> removeIfSafe(node, members, followers));
+  }
+
+  private CompletableFuture<Void> removeIfSafe(
+      NodeId node, SortedMap<NodeId, Address> members, Set<NodeId> followers) {
+    List<NodeId> running =
+        members.keySet().stream()
+            .filter(member -> member.equals(leader) || followers.contains(member))
+            .toList();
     if (2 * running.size() <= members.size()) {
       throw new IllegalArgumentException(
-          "cannot remove %s: of the remaining coordinators %s, only %s run, which is no majority"
+          "cannot remove %s: of the remaining coordinators %s, only %s store new entries, which is no majority"
               .formatted(node, members.keySet(), running));
     }
     return node.equals(leader)
-        ? handOverLeadership()
+        ? transferToEarliest(followers)
             .thenCompose(_ -> CompletableFuture.failedFuture(new NotLeaderException(null)))
         : consensus.changeMembers(members);
   }
 
-  /** Prefers the earliest to have joined, since a JVM that has just started is busy compiling. */
   CompletableFuture<Void> handOverLeadership() {
+    return transferToEarliest(consensus.getMembers().keySet());
+  }
+
+  /** Prefers the earliest to have joined, since a JVM that has just started is busy compiling. */
+  private CompletableFuture<Void> transferToEarliest(Set<NodeId> successors) {
     return listRunningCandidates().stream()
         .sorted(Comparator.comparingInt(Member::generation))
         .map(Member::getNodeId)
-        .filter(node -> !node.equals(leader) && consensus.getMembers().containsKey(node))
+        .filter(node -> !node.equals(leader) && successors.contains(node))
         .findFirst()
         .map(consensus::transferLeadership)
         .orElseGet(() -> CompletableFuture.completedFuture(null));

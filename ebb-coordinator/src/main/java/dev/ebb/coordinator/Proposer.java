@@ -36,6 +36,9 @@ import org.slf4j.LoggerFactory;
  * flight share the next entry.
  */
 final class Proposer implements MetadataClient, AutoCloseable {
+  /** Changes nothing, since the recorded totals never decrease. */
+  static final Command NO_OPERATION = new Command.RecordUsage(0, 0);
+
   static final Codec<List<Command>> ENTRY_CODEC =
       new VersionedCodec<>(
           "coordinator log entry",

@@ -34,9 +34,6 @@ final class Provisioning implements AutoCloseable {
 
   private static final Duration MIN_START_INTERVAL = Duration.ofSeconds(3);
 
-  /** Changes nothing, since the recorded totals never decrease. */
-  private static final Command NO_OPERATION = new Command.RecordUsage(0, 0);
-
   private final EventLoop loop;
   private final ClusterState state;
   private final Membership membership;
@@ -169,7 +166,8 @@ final class Provisioning implements AutoCloseable {
     // A stop may discard the node's segments, which the uploaded snapshot must not name any more.
     loop.whenComplete(
         provisioner.releaseWorker(
-            node, () -> verifier.awaitUpload().thenCompose(_ -> proposer.submit(NO_OPERATION))),
+            node,
+            () -> verifier.awaitUpload().thenCompose(_ -> proposer.submit(Proposer.NO_OPERATION))),
         _ -> {
           nodesBeingReleased.remove(node);
           releasedGenerations.put(node, generation);

@@ -33,6 +33,16 @@ class CoordinatorChangesTest {
   }
 
   @Test
+  void countsARunningCoordinatorWhoseRaftLogHasFailedAsDown() {
+    cluster.consensus.failedLogs.add(new NodeId(2));
+
+    assertThatThrownBy(() -> changeCoordinator(1, true)).hasStackTraceContaining("no majority");
+    assertThat(cluster.simulation.await(cluster.getCoordinator(0).listCoordinators()))
+        .map(CoordinatorStatus::state)
+        .containsExactly("leader", "follower", "down");
+  }
+
+  @Test
   void refusesToAddANodeWithoutTheRole() {
     assertThatThrownBy(() -> changeCoordinator(3, false))
         .hasStackTraceContaining("--roles coordinator");

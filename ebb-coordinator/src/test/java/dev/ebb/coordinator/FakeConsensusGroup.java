@@ -8,8 +8,10 @@ import dev.ebb.coordinator.consensus.Consensus.Leadership;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -20,6 +22,7 @@ final class FakeConsensusGroup {
 
   SortedMap<NodeId, Address> addresses;
 
+  final Set<NodeId> failedLogs = new HashSet<>();
   private final List<byte[]> log = new ArrayList<>();
   private final Map<NodeId, GroupMember> members = new TreeMap<>();
   private NodeId leader;
@@ -98,6 +101,13 @@ final class FakeConsensusGroup {
       addresses = changed;
       members.values().forEach(member -> member.loop.execute(member.replica::onMembersChanged));
       return CompletableFuture.completedFuture(null);
+    }
+
+    @Override
+    public CompletableFuture<Set<NodeId>> findCurrentFollowers(Set<NodeId> followers) {
+      var current = new HashSet<>(followers);
+      current.removeAll(failedLogs);
+      return CompletableFuture.completedFuture(current);
     }
 
     @Override

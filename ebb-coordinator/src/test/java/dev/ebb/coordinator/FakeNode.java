@@ -10,6 +10,7 @@ import dev.ebb.cluster.control.ControlPlane;
 import dev.ebb.cluster.control.CoordinatorClient;
 import dev.ebb.cluster.control.CoordinatorList;
 import dev.ebb.cluster.control.CpuTime;
+import dev.ebb.cluster.control.PositionWitness;
 import dev.ebb.cluster.control.Route;
 import dev.ebb.cluster.control.TaskReport;
 import dev.ebb.cluster.control.WorkerReport;
@@ -66,9 +67,10 @@ final class FakeNode implements ControlPlane.Listener {
     Network network = machine.getNetwork();
     var replica = new LogReplica(loop, network, machine.getDisk("log"), incarnation);
     var descriptor = Fixtures.createDescriptor(incarnation, network.getAddress(), isCoordinator);
+    var coordinators = new CoordinatorList(cluster.listAddresses());
+    coordinators.setWitness(new PositionWitness(machine.getDisk("memory"), "position"));
     loop.whenComplete(
-        CoordinatorClient.join(
-            loop, network, new CoordinatorList(cluster.listAddresses()), descriptor, isStandby),
+        CoordinatorClient.join(loop, network, coordinators, descriptor, isStandby),
         joined -> {
           client = joined;
           client.addListener(this);

@@ -85,6 +85,22 @@ class MetadataLossTest {
   }
 
   @Test
+  void detectsByRestartedProcessesWhatTheObjectStoreHasMissed() {
+    store.setAvailable(false);
+    cluster.runForMillis(1000);
+    int entryCount = cluster.consensus.getEntryCount();
+    cluster.runForMillis(3000);
+
+    cluster.listRunningNodes().forEach(id -> cluster.getMachine(id).kill());
+    cluster.consensus.truncateLog(entryCount);
+    store.setAvailable(true);
+    COORDINATORS.forEach(cluster::startNode);
+    cluster.electLeader(0);
+
+    assertNotServing("has seen version");
+  }
+
+  @Test
   void waitsForTheObjectStoreOnlyAfterAMajorityHasRestarted() {
     store.setAvailable(false);
     cluster.restartNode(0);

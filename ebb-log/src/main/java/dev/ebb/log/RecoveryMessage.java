@@ -21,7 +21,7 @@ public sealed interface RecoveryMessage {
    * Gives the durable extent, by number, of each requested segment that {@code replica} has.
    *
    * @param recoverableEndIndexes for each of them, {@code SegmentIndex.Scan.recoverableEndIndex}
-   * @param copiedNumbers the segments whose file a {@link Copy} created
+   * @param copiedNumbers the segments whose file a {@link Copy} created, or is known to be old
    * @param damagedNumbers the segments in which a read has found a corrupt entry
    */
   record Sealed(
@@ -71,7 +71,7 @@ public sealed interface RecoveryMessage {
   record SegmentList(
       Incarnation replica, List<File> files, @Since(Revision.V5) List<Long> incarnationTokens)
       implements RecoveryMessage {
-    /** {@code isCopy} if a {@link Copy} created it. */
+    /** {@code isCopy} if a {@link Copy} created it, or if it is known to be old. */
     public record File(SegmentId segment, Segment.Extent extent, boolean isCopy) {}
   }
 }

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -220,6 +221,27 @@ class SealTest {
 
     assertThat(cluster.getLog(writer).endIndex())
         .isGreaterThanOrEqualTo(writer.acknowledgedEndIndex);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void losesNothingSilentlyToOldDisksUnlessTheMachinesReboot(int oldDiskCount) {
+    waitForRecordedEnd();
+    List<Runnable> restores =
+        Stream.of(writerNode, firstPeer, secondPeer)
+            .limit(oldDiskCount)
+            .map(node -> node.getDisk().takeSnapshot())
+            .toList();
+    cluster.runForMs(100);
+    cluster.nodes.forEach(node -> node.machine.kill());
+    restores.forEach(Runnable::run);
+    cluster.nodes.forEach(TestCluster.Node::start);
+    cluster.runForMs(30_000);
+
+    assertThat(cluster.getLog(writer).isSealed()).isEqualTo(oldDiskCount < 3);
+    if (oldDiskCount < 3) {
+      cluster.assertAcknowledgedEntriesAreReadable(writer);
+    }
   }
 
   @Test

@@ -159,7 +159,12 @@ public final class TestCluster {
     public void start() {
       incarnation = new Incarnation(id, simulation.getRandom().nextLong());
       var replica =
-          new LogReplica(machine.createLoop(), machine.getNetwork(), getDisk(), incarnation);
+          new LogReplica(
+              machine.createLoop(),
+              machine.getNetwork(),
+              getDisk(),
+              machine.getDisk("memory"),
+              incarnation);
       metadata.join(incarnation, machine.getNetwork().getAddress(), isWorker, isPreemptible);
       replica.startCollection(machine.getLoop(), metadata.createClient(machine.getLoop()));
       isRunning = true;

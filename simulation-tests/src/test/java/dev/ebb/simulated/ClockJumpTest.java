@@ -84,25 +84,20 @@ class ClockJumpTest {
     SimulatedCluster cluster = startCluster(3, 5);
     var client = new NumberClient(cluster);
     simulation.runFor(Duration.ofSeconds(2));
+    SimulatedNode leader = cluster.getLeader();
+    List<SimulatedNode> workers = cluster.listNodes(node -> !node.isCoordinator());
     cluster
-        .listNodes(node -> !node.isCoordinator())
+        .listNodes(node -> node.isCoordinator() && !node.equals(leader))
         .forEach(node -> node.getMachine().shiftClock(Duration.ofDays(365)));
 
-    for (int round = 0; round < 4; round++) {
-      SimulatedNode leader = cluster.getLeader();
-      if (restartsLeader) {
-        leader.stop(Machine::crash);
-        simulation.runFor(Duration.ofSeconds(5));
-        leader.start();
-      } else {
-        List<SimulatedNode> followers =
-            cluster.listNodes(node -> node.isCoordinator() && !node.equals(leader));
-        followers.forEach(node -> node.getMachine().pause());
-        simulation.runFor(Duration.ofMillis(1800));
-        followers.forEach(node -> node.getMachine().resume());
-      }
-      simulation.runFor(Duration.ofSeconds(10));
+    workers.forEach(node -> node.getMachine().pause());
+    if (restartsLeader) {
+      leader.stop(Machine::crash);
     }
+    simulation.runFor(Duration.ofSeconds(5));
+    workers.forEach(node -> node.getMachine().resume());
+    leader.start();
+    simulation.runFor(Duration.ofSeconds(20));
 
     assertThat(client.listReceived("firsts", 0)).hasSize(KEY_COUNT);
     assertThat(cluster.getLoop().getWallTimeMs() - Collections.max(client.listReceived("times", 0)))

@@ -46,6 +46,7 @@ final class Node {
   private final @Nullable WorkerRole workerRole;
   private final EventLoop controlLoop;
   private final Disk logDisk;
+  private final @Nullable Disk memory;
   private final DiskWatchdog diskWatchdog;
   private final @Nullable Coordinator coordinator;
 
@@ -62,6 +63,7 @@ final class Node {
       NettyEventLoop replicaLoop,
       Network network,
       ClusterIdFile clusterIdFile,
+      @Nullable Disk memory,
       @Nullable WorkerRole workerRole,
       @Nullable Coordinator coordinator)
       throws IOException {
@@ -70,6 +72,7 @@ final class Node {
     this.replicaLoop = new Strand(replicaLoop, AppendMessage.PROTOCOL);
     this.network = network;
     this.clusterIdFile = clusterIdFile;
+    this.memory = memory;
     this.workerRole = workerRole;
     bootstrapGateway =
         workerRole != null
@@ -106,7 +109,7 @@ final class Node {
     var self = new Incarnation(options.getNodeId(), new SecureRandom().nextLong());
     LogReplica replica =
         CompletableFuture.supplyAsync(
-                () -> new LogReplica(replicaLoop, network, logDisk, self), replicaLoop)
+                () -> new LogReplica(replicaLoop, network, logDisk, memory, self), replicaLoop)
             .join();
     var stopped = new CompletableFuture<Void>();
     controlLoop.whenComplete(

@@ -19,6 +19,7 @@ import dev.ebb.cli.provision.ProvisionerOptions;
 import dev.ebb.cluster.Address;
 import dev.ebb.cluster.control.ControlMessage;
 import dev.ebb.cluster.control.CoordinatorClient;
+import dev.ebb.cluster.io.Disk;
 import dev.ebb.cluster.io.Network;
 import dev.ebb.cluster.io.ObjectStore;
 import dev.ebb.cluster.metadata.ClusterSeed;
@@ -43,6 +44,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
@@ -75,7 +77,8 @@ public final class NodeCommand implements Callable<Integer> {
       ClusterIdFile clusterIdFile,
       ObjectStore store,
       NettyEventLoop replicaLoop,
-      Network network) {}
+      Network network,
+      @Nullable Disk memory) {}
 
   /** A step of the start, whose failure means that the configuration is wrong. */
   @FunctionalInterface
@@ -184,7 +187,8 @@ public final class NodeCommand implements Callable<Integer> {
             options.security.getCredentials());
     monitor.observeNetwork(network);
     monitor.observeWatchdogLoop(replicaLoop);
-    return new Services(clusterIdFile, store, replicaLoop, network);
+    return new Services(
+        clusterIdFile, store, replicaLoop, network, NodeWitnesses.openWitnesses(options));
   }
 
   /** Starts the member of the cluster: a worker, or else a coordinator that keeps log replicas. */
@@ -219,6 +223,7 @@ public final class NodeCommand implements Callable<Integer> {
         services.replicaLoop(),
         services.network(),
         services.clusterIdFile(),
+        services.memory(),
         workerRole,
         coordinator);
   }

@@ -35,7 +35,8 @@ public sealed interface ControlMessage {
    * Opens a session.
    *
    * @param incarnation null for a client that only reads
-   * @param lastPosition the latest state that the node has seen, or null
+   * @param lastPosition the latest state that the node has seen, perhaps in an earlier process, or
+   *     null
    */
   record Subscribe(@Nullable Incarnation incarnation, @Nullable HistoryPosition lastPosition)
       implements ControlMessage {}

@@ -6,10 +6,12 @@ import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The coordinators as one process knows them: those that it was started with, until a leader
@@ -24,6 +26,7 @@ public final class CoordinatorList {
   private SortedMap<NodeId, Address> addresses;
   private Map<NodeId, Address> announced;
   private boolean hasAnnouncement;
+  private volatile @Nullable PositionWitness witness;
 
   public CoordinatorList(Map<NodeId, Address> configured) {
     this(configured, configured, Map.of(), _ -> {});
@@ -69,6 +72,17 @@ public final class CoordinatorList {
     announced = latest;
     addresses = merged;
     resetContacts();
+  }
+
+  /**
+   * Has all later sessions record their positions in {@code newWitness}, and subscribe with its.
+   */
+  public void setWitness(PositionWitness newWitness) {
+    witness = newWitness;
+  }
+
+  Optional<PositionWitness> findWitness() {
+    return Optional.ofNullable(witness);
   }
 
   synchronized void addContacts(Collection<Address> candidates) {

@@ -108,6 +108,7 @@ final class LeaderConnection implements AutoCloseable {
 
   private void applyUpdate(Update update) {
     position = update.position();
+    coordinators.findWitness().ifPresent(witness -> witness.recordPosition(update.position()));
     if (update.timeBounds() != null) {
       loop.getClusterClock().applyBounds(update.timeBounds());
     }
@@ -142,7 +143,10 @@ final class LeaderConnection implements AutoCloseable {
     Session(Address address) {
       this.address = address;
       this.connection = network.connect(address, ControlMessage.PROTOCOL, loop, this);
-      connection.send(new Subscribe(incarnation, position));
+      connection.send(
+          new Subscribe(
+              incarnation,
+              coordinators.findWitness().map(PositionWitness::getPosition).orElse(position)));
     }
 
     void sendHeartbeat() {

@@ -7,4 +7,9 @@ package dev.ebb.cluster.metadata;
  * @param termId drawn at random by the leader that was in office
  * @param version the number of commands that were applied, rejected ones too
  */
-public record HistoryPosition(String clusterId, long termId, long version) {}
+public record HistoryPosition(String clusterId, long termId, long version) {
+  /** Returns whether a node that has seen {@code other} should remember this position instead. */
+  public boolean supersedes(HistoryPosition other) {
+    return !clusterId.equals(other.clusterId) || version > other.version;
+  }
+}

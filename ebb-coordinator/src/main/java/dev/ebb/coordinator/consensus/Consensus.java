@@ -3,6 +3,7 @@ package dev.ebb.coordinator.consensus;
 import dev.ebb.cluster.Address;
 import dev.ebb.cluster.NodeId;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,14 @@ public interface Consensus extends AutoCloseable {
   default CompletableFuture<Void> changeMembers(SortedMap<NodeId, Address> members) {
     return CompletableFuture.failedFuture(
         new IllegalArgumentException("the coordinators are fixed"));
+  }
+
+  /**
+   * Returns which of {@code followers} store all entries that this leader has committed so far. It
+   * waits briefly for those that do not yet.
+   */
+  default CompletableFuture<Set<NodeId>> findCurrentFollowers(Set<NodeId> followers) {
+    return CompletableFuture.completedFuture(followers);
   }
 
   /** Returns why this coordinator cannot take its full part in elections yet, if it cannot. */

@@ -3,6 +3,7 @@ package dev.ebb.coordinator.consensus;
 import dev.ebb.cluster.Address;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.control.CoordinatorList;
+import dev.ebb.cluster.system.MemoryDirectories;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -42,7 +43,7 @@ public record RatisConfig(
   static final int MAX_ENTRY_BYTES = 2 << 20;
 
   public RatisConfig(NodeId self, CoordinatorList coordinators, Path directory) {
-    this(self, coordinators, directory, Path.of("/dev/shm"), 2048);
+    this(self, coordinators, directory, MemoryDirectories.DEFAULT_ROOT, 2048);
   }
 
   static RaftPeerId toPeerId(NodeId node) {

@@ -14,8 +14,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.apache.ratis.protocol.RaftClientReply;
@@ -39,6 +41,8 @@ public final class RatisConsensus implements Consensus {
   private static final Logger LOG = LoggerFactory.getLogger(RatisConsensus.class);
   private static final Duration DISK_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration RESTART_DELAY = Duration.ofSeconds(2);
+  private static final Duration CATCH_UP_POLL_INTERVAL = Duration.ofMillis(20);
+  private static final int MAX_CATCH_UP_POLL_COUNT = 50;
 
   private final EventLoop loop;
   private final Network network;
@@ -144,6 +148,22 @@ public final class RatisConsensus implements Consensus {
   }
 
   @Override
+  public CompletableFuture<Set<NodeId>> findCurrentFollowers(Set<NodeId> followers) {
+    RatisServer running = server;
+    if (running == null) {
+      return CompletableFuture.failedFuture(new IOException("Raft is not running"));
+    }
+    var result = new CompletableFuture<Set<NodeId>>();
+    pollFollowers(
+        running,
+        followers,
+        running.division.getRaftLog().getLastCommittedIndex(),
+        MAX_CATCH_UP_POLL_COUNT,
+        result);
+    return result;
+  }
+
+  @Override
   public CompletableFuture<Void> transferLeadership(NodeId successor) {
     return offloadCall(running -> running.transferLeadership(successor));
   }
@@ -157,6 +177,23 @@ public final class RatisConsensus implements Consensus {
     if (running != null) {
       loop.execute(() -> watchLeader(running, null));
       running.stop();
+    }
+  }
+
+  private void pollFollowers(
+      RatisServer running,
+      Set<NodeId> followers,
+      long index,
+      int remainingPollCount,
+      CompletableFuture<Set<NodeId>> result) {
+    var current = new TreeSet<>(followers);
+    current.retainAll(running.listFollowersAt(index));
+    if (current.size() == followers.size() || remainingPollCount == 0) {
+      result.complete(current);
+    } else {
+      loop.schedule(
+          CATCH_UP_POLL_INTERVAL,
+          () -> pollFollowers(running, followers, index, remainingPollCount - 1, result));
     }
   }
 

@@ -6,7 +6,9 @@ import dev.ebb.cluster.system.FileOperations;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -14,13 +16,18 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.ratis.proto.RaftProtos.ServerRpcProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientReply;
 import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.SetConfigurationRequest;
 import org.apache.ratis.protocol.TransferLeadershipRequest;
+import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerRpc;
@@ -96,6 +103,23 @@ final class RatisServer {
         .forEach(
             peer -> members.put(RatisConfig.toNodeId(peer.getId()), config.resolveAddress(peer)));
     return members;
+  }
+
+  /** Returns the followers that have acknowledged the entry {@code index} to this leader. */
+  Set<NodeId> listFollowersAt(long index) {
+    // Ratis gives the ids and the indexes separately, in the same order.
+    DivisionInfo info = division.getInfo();
+    List<ServerRpcProto> followers = info.getRoleInfoProto().getLeaderInfo().getFollowerInfoList();
+    long[] matchIndexes = info.getFollowerMatchIndices();
+    if (matchIndexes == null || matchIndexes.length != followers.size()) {
+      return Set.of();
+    }
+    return IntStream.range(0, matchIndexes.length)
+        .filter(position -> matchIndexes[position] >= index)
+        .mapToObj(
+            position ->
+                RatisConfig.toNodeId(RaftPeerId.valueOf(followers.get(position).getId().getId())))
+        .collect(Collectors.toSet());
   }
 
   /** Derives the last entry as Ratis does for a candidate, which it is later compared with. */

@@ -3,16 +3,12 @@ package dev.ebb.coordinator.consensus;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.io.ObjectFormat;
 import dev.ebb.cluster.system.FileOperations;
+import dev.ebb.cluster.system.MemoryDirectories;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
-import java.nio.file.LinkOption;
 import java.nio.file.Path;
-import java.nio.file.attribute.UserPrincipal;
-import java.time.Duration;
 import java.util.Map;
-import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,27 +22,23 @@ final class WitnessFile {
   private static final ObjectFormat<Content> FORMAT =
       new ObjectFormat<>("the Raft witness", 1, Content.class);
 
-  /** The files of deleted data directories would otherwise stay until the next reboot. */
-  private static final Duration MAX_AGE = Duration.ofDays(7);
-
   record Content(@Nullable RaftPosition position, Map<NodeId, Long> tokens) {
     static final Content EMPTY = new Content(null, Map.of());
   }
 
   private final Path directory;
-  private final String name;
+  private final String key;
   private @Nullable Path file;
 
   WitnessFile(RatisConfig config) {
     directory = config.memoryDirectory();
-    String key = config.self() + " " + config.directory().toAbsolutePath().normalize();
-    name = UUID.nameUUIDFromBytes(key.getBytes(StandardCharsets.UTF_8)).toString();
+    key = config.self() + " " + config.directory().toAbsolutePath().normalize();
   }
 
   /** Opens the file, and returns what the previous process has left. */
   Content loadContent() {
     try {
-      Path opened = prepareUserDirectory().resolve(name);
+      Path opened = MemoryDirectories.preparePath(directory, "ebb-raft-", key);
       file = opened;
       return Files.exists(opened) ? FORMAT.decode(Files.readAllBytes(opened)) : Content.EMPTY;
     } catch (IOException failure) {
@@ -70,25 +62,6 @@ final class WitnessFile {
       }
       file = null;
     }
-  }
-
-  private Path prepareUserDirectory() throws IOException {
-    UserPrincipal user = Files.getOwner(Path.of("/proc/self"));
-    Path userDirectory =
-        FileOperations.createPrivateDirectory(directory.resolve("ebb-raft-" + user.getName()));
-    if (!Files.getOwner(userDirectory, LinkOption.NOFOLLOW_LINKS).equals(user)) {
-      throw new IOException(userDirectory + " does not belong to " + user);
-    }
-    long expiryMs = System.currentTimeMillis() - MAX_AGE.toMillis();
-    try (var files =
-        Files.newDirectoryStream(userDirectory, path -> path.toFile().lastModified() < expiryMs)) {
-      for (Path expired : files) {
-        if (!expired.toString().endsWith(".tmp")) {
-          Files.deleteIfExists(expired);
-        }
-      }
-    }
-    return userDirectory;
   }
 
   private void logFailure(IOException failure) {

@@ -137,13 +137,17 @@ public final class HistoryVerifier implements AutoCloseable {
   public void verifySubscription(ControlMessage.Subscribe subscription) {
     HistoryPosition seen = subscription.lastPosition();
     Incarnation node = subscription.incarnation();
-    if (seen == null || node == null) {
+    if (seen == null) {
       return;
     }
-    if (state.getDeployment() == null || seen.clusterId().equals(state.getClusterId())) {
-      verifyNodePosition(node.node().toString(), seen);
+    // A starting node may remember an earlier cluster, which must not keep a new one from starting.
+    if (seen.clusterId().equals(state.getClusterId())
+        || (node != null && state.getDeployment() == null)) {
+      verifyNodePosition(node == null ? "a starting node" : node.node().toString(), seen);
     }
-    if (metadata.findLiveMember(node) != null && coordinators.contains(node.node())) {
+    if (node != null
+        && metadata.findLiveMember(node) != null
+        && coordinators.contains(node.node())) {
       unrestartedCoordinators.add(node.node());
     }
   }

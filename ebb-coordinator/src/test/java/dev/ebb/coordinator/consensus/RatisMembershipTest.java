@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.apache.ratis.util.FileUtils;
@@ -80,6 +81,22 @@ class RatisMembershipTest {
     group.commitThrough(42, 8);
     group.waitForAllPeers(42);
     assertThat(group.peers.get(node).describeWait()).isEmpty();
+  }
+
+  @Test
+  void findsOnlyTheFollowersThatStoreTheLatestEntry() {
+    NodeId stopped = group.listFollowers().getFirst();
+    group.stopPeer(stopped);
+    group.commitThrough(41, 8);
+    RatisGroup.Peer leader = group.waitForLeader();
+    NodeId running = group.listFollowers().getFirst();
+
+    Set<NodeId> current =
+        CompletableFuture.completedFuture(Set.of(stopped, running))
+            .thenComposeAsync(leader.consensus::findCurrentFollowers, leader.loop)
+            .join();
+
+    assertThat(current).containsExactly(running);
   }
 
   private void addMember() throws IOException {

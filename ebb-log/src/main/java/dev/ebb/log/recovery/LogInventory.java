@@ -94,7 +94,7 @@ public final class LogInventory implements AutoCloseable {
       if (segment.isOpen()) {
         List<NodeId> present =
             getHolders(log).stream()
-                .filter(holder -> holder.number() == segment.number())
+                .filter(holder -> holder.number() == segment.number() && !holder.isCopy())
                 .map(holder -> holder.replica().node())
                 .toList();
         segment.replicas().stream()

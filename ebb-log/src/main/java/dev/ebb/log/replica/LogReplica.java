@@ -26,14 +26,21 @@ public final class LogReplica implements AutoCloseable {
   private @Nullable SegmentCollector collector;
   private boolean isClosed;
 
+  /** Starts a replica that cannot notice an old disk. */
+  public LogReplica(EventLoop loop, Network network, Disk disk, Incarnation self) {
+    this(loop, network, disk, null, self);
+  }
+
   /**
    * Starts to serve. It blocks while it reads the header of each file on {@code disk}.
    *
+   * @param memory a directory in a memory file system, for each {@link SegmentWitness}
    * @throws UncheckedIOException if a file is unreadable or has an unknown format version
    */
-  public LogReplica(EventLoop loop, Network network, Disk disk, Incarnation self) {
+  public LogReplica(
+      EventLoop loop, Network network, Disk disk, @Nullable Disk memory, Incarnation self) {
     this.loop = loop;
-    var store = new SegmentStore(disk);
+    var store = new SegmentStore(disk, memory);
     try {
       segments = new SegmentTable(loop, store);
     } catch (IOException e) {

@@ -73,9 +73,6 @@ final class RecoveryService implements Receiver<RecoveryMessage> {
       StoredSegment segment = segments.findSegment(new SegmentId(request.writer(), number));
       if (segment != null) {
         segment.seal();
-        if (segment.isCopy()) {
-          copiedNumbers.add(number);
-        }
         if (segment.isDamaged()) {
           damagedNumbers.add(number);
         }
@@ -85,6 +82,9 @@ final class RecoveryService implements Receiver<RecoveryMessage> {
                 .thenAccept(
                     extent -> {
                       extents.put(number, extent);
+                      if (segment.isCopy()) {
+                        copiedNumbers.add(number);
+                      }
                       recoverableEndIndexes.put(number, segment.getRecoverableEndIndex());
                     }));
       }

@@ -32,7 +32,7 @@ public final class SegmentStore {
   private static final String PROBE_FILE = "probe";
 
   /** An open segment file. */
-  record SegmentFile(String name, FileHeader header, DiskFile content) {}
+  record SegmentFile(String name, FileHeader header, DiskFile content, SegmentWitness witness) {}
 
   private record FreeFile(String name, long size) {}
 
@@ -42,11 +42,13 @@ public final class SegmentStore {
   }
 
   private final Disk disk;
+  private final @Nullable Disk memory;
   private final Queue<ByteBuffer> idleBuffers = new ConcurrentLinkedQueue<>();
   private final Queue<FreeFile> freeFiles = new ArrayDeque<>();
 
-  SegmentStore(Disk disk) {
+  SegmentStore(Disk disk, @Nullable Disk memory) {
     this.disk = disk;
+    this.memory = memory;
   }
 
   /** Opens the files that an earlier process left, and deletes those without a valid header. */
@@ -58,9 +60,15 @@ public final class SegmentStore {
         if (header == null) {
           disk.delete(name);
         } else {
-          files.add(new SegmentFile(name, header, disk.openDirect(name)));
+          files.add(
+              new SegmentFile(
+                  name, header, disk.openDirect(name), new SegmentWitness(memory, header.salt())));
         }
       }
+    }
+    if (memory != null) {
+      SegmentWitness.retainWitnesses(
+          memory, files.stream().map(file -> file.header().salt()).toList());
     }
     return files;
   }
@@ -86,7 +94,7 @@ public final class SegmentStore {
       disk.syncDirectory();
       throw e;
     }
-    return new SegmentFile(name, header, content);
+    return new SegmentFile(name, header, content, new SegmentWitness(memory, header.salt()));
   }
 
   /** Durably writes {@code entries} at {@code position}, and returns the position after them. */
@@ -109,22 +117,25 @@ public final class SegmentStore {
     if (growthBytes > 0) {
       checkSpace(growthBytes);
     }
-    return write(
-        file.content(),
-        position,
-        writer -> {
-          long index = firstIndex;
-          for (Entry entry : entries) {
-            writer.write(
-                Bytes.wrap(
-                    SegmentFormat.encodeEntryHeader(
-                        entry, file.header().salt(), acknowledgedEndIndex, index++)));
-            for (Entry.Part part : entry.parts()) {
-              writer.write(part.payload());
-            }
-            writer.padToBlock();
-          }
-        });
+    long syncedPosition =
+        write(
+            file.content(),
+            position,
+            writer -> {
+              long index = firstIndex;
+              for (Entry entry : entries) {
+                writer.write(
+                    Bytes.wrap(
+                        SegmentFormat.encodeEntryHeader(
+                            entry, file.header().salt(), acknowledgedEndIndex, index++)));
+                for (Entry.Part part : entry.parts()) {
+                  writer.write(part.payload());
+                }
+                writer.padToBlock();
+              }
+            });
+    file.witness().recordEndPosition(syncedPosition);
+    return syncedPosition;
   }
 
   /** Writes the header again if it has become corrupt, as the next start would delete the file. */
@@ -145,6 +156,7 @@ public final class SegmentStore {
   /** Closes {@code file}, and recycles or deletes it. */
   void releaseFile(SegmentFile file) throws IOException {
     var freeFile = new FreeFile(file.name(), file.content().getSize());
+    file.witness().delete();
     file.content().close();
     if (!offerFreeFile(freeFile)) {
       disk.delete(file.name());

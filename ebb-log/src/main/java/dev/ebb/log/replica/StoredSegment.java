@@ -44,6 +44,7 @@ final class StoredSegment {
   private int readCount;
   private boolean isSealed = true;
   private boolean isDamaged;
+  private boolean isBehindWitness;
 
   /** The entries of one write, and the durable extent after it. */
   private record Batch(List<Entry> entries, CompletableFuture<Segment.Extent> completion) {}
@@ -74,8 +75,12 @@ final class StoredSegment {
     isSealed = true;
   }
 
+  /**
+   * Returns whether the file says nothing about the segment's end, since it is a copy or has lost
+   * synced entries. {@link #findExtent} must have completed.
+   */
   boolean isCopy() {
-    return file.header().isCopy();
+    return file.header().isCopy() || isBehindWitness;
   }
 
   /** Returns {@link SegmentIndex.Scan#recoverableEndIndex} for a file that was scanned, else 0. */
@@ -177,6 +182,7 @@ final class StoredSegment {
 
   void close() throws IOException {
     closeIndex();
+    file.witness().close();
     file.content().close();
   }
 
@@ -256,6 +262,7 @@ final class StoredSegment {
     durablePosition = scan.intactEndPosition();
     scannedPosition = scan.endPosition();
     recoverableEndIndex = scan.recoverableEndIndex();
+    isBehindWitness |= scan.endPosition() < file.witness().readEndPosition();
     nextIndex = durableExtent.endIndex();
     return true;
   }

@@ -69,7 +69,7 @@ class CorruptionTest {
   void repairsFileHeaderThatBecameCorruptAfterTheStart() throws IOException {
     var simulation = new Simulation(1);
     Machine machine = simulation.addMachine("replica");
-    var store = new SegmentStore(machine.getDisk("log"));
+    var store = new SegmentStore(machine.getDisk("log"), /* memory= */ null);
     var id = new SegmentId(cluster.getLog(writer).writer(), 1);
     var header = new SegmentFormat.FileHeader(id, 7, /* isCopy= */ false);
     SegmentStore.SegmentFile file = store.createFile(header);
@@ -175,7 +175,7 @@ class CorruptionTest {
   @Test
   void mutatedFileGivesOnlyIntactEntries() throws IOException {
     var disk = cluster.simulation.addMachine("fuzzed").getDisk("log");
-    var store = new SegmentStore(disk);
+    var store = new SegmentStore(disk, /* memory= */ null);
     var segment =
         store.createFile(
             new SegmentFormat.FileHeader(new SegmentId(writer.incarnation, 0), 7, false));
@@ -234,7 +234,7 @@ class CorruptionTest {
 
   /** Inverts a byte in the header of each of the entries. */
   private void corruptEntries(int node, long... indexes) throws IOException {
-    var store = new SegmentStore(cluster.getNode(node).getDisk());
+    var store = new SegmentStore(cluster.getNode(node).getDisk(), /* memory= */ null);
     int corruptCount = 0;
     for (SegmentStore.SegmentFile segment : store.loadFiles()) {
       DiskFile file = store.openForReading(segment);

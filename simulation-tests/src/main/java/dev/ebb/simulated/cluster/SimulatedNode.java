@@ -178,6 +178,11 @@ public final class SimulatedNode {
     return coordinator;
   }
 
+  /** It is never synced, and so outlasts a kill of the process, but no crash of the machine. */
+  private SimulatedDisk getMemoryDisk() {
+    return machine.getDisk("memory");
+  }
+
   private void startCoordinator() {
     EventLoop loop = machine.createLoop();
     var environment =
@@ -203,7 +208,7 @@ public final class SimulatedNode {
     EventLoop loop = machine.getLoop();
     Network network = machine.getNetwork();
     var incarnation = new Incarnation(id, loop.getRandom().nextLong());
-    var replica = new LogReplica(replicaLoop, network, getLogDisk(), incarnation);
+    var replica = new LogReplica(replicaLoop, network, getLogDisk(), getMemoryDisk(), incarnation);
     Runnable rejoin =
         () ->
             replicaLoop.schedule(
