@@ -58,8 +58,9 @@ record DataType<T>(Schema schema, GenericData model) {
       }
 
       @Override
-      protected void writeString(Object value, Encoder output) throws IOException {
-        output.writeString(value instanceof CharSequence text ? text : value.toString());
+      protected void writeString(Schema type, Object value, Encoder output) throws IOException {
+        boolean hasClass = type.getProp(SpecificData.CLASS_PROP) != null;
+        output.writeString(hasClass ? value.toString() : (CharSequence) value);
       }
 
       @Override

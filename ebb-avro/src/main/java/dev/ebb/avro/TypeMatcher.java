@@ -12,12 +12,12 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.avro.LogicalType;
 import org.apache.avro.Schema;
-import org.apache.avro.Schema.Type;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which part of a reader's schema has the meaning of a part of a writer's. */
 final class TypeMatcher {
-  private static final Set<Type> NAMED_TYPES = Set.of(Type.RECORD, Type.ENUM, Type.FIXED);
+  private static final Set<Schema.Type> NAMED_TYPES =
+      Set.of(Schema.Type.RECORD, Schema.Type.ENUM, Schema.Type.FIXED);
 
   private TypeMatcher() {}
 
@@ -50,15 +50,15 @@ final class TypeMatcher {
     return conditions
         .flatMap(condition -> branches.stream().filter(condition))
         .findFirst()
-        .filter(branch -> branch.getType() != Type.FIXED || hasSameSize(writer, branch))
+        .filter(branch -> branch.getType() != Schema.Type.FIXED || hasSameSize(writer, branch))
         .filter(branch -> hasSameMeaning(writer, branch));
   }
 
-  /** Returns the index of each written field in {@code reader}, or -1. Names precede aliases. */
+  /** Returns the index of each written field in {@code reader}, or -1. */
   static int[] matchFields(Schema writer, Schema reader) {
     int[] indexes =
         writer.getFields().stream()
-            .map(field -> reader.getField(field.name()))
+            .map(field -> findField(field.name(), writer, reader))
             .mapToInt(field -> field == null ? -1 : field.pos())
             .toArray();
     var matched = new BitSet();
@@ -76,11 +76,21 @@ final class TypeMatcher {
     return indexes;
   }
 
+  /** As in Avro, an alias takes a field whose name the reader has given to another one. */
+  private static Schema.@Nullable Field findField(String name, Schema writer, Schema reader) {
+    return reader.getFields().stream()
+        .filter(field -> field.aliases().contains(name) && writer.getField(field.name()) == null)
+        .findFirst()
+        .filter(_ -> reader.getField(name) != null)
+        .orElse(reader.getField(name));
+  }
+
   static String describeType(Schema schema) {
     if (schema.isUnion()) {
       return schema.getTypes().stream().map(TypeMatcher::describeType).toList().toString();
     }
-    String size = schema.getType() == Type.FIXED ? " of " + schema.getFixedSize() + " bytes" : "";
+    String size =
+        schema.getType() == Schema.Type.FIXED ? " of " + schema.getFixedSize() + " bytes" : "";
     String logicalName = findLogicalName(schema);
     return schema.getFullName() + size + (logicalName == null ? "" : " (" + logicalName + ")");
   }
@@ -99,12 +109,22 @@ final class TypeMatcher {
    * decimal, however, and a decimal is no text.
    */
   private static boolean hasSameMeaning(Schema writer, Schema reader) {
-    String written = findLogicalName(writer);
-    String expected = findLogicalName(reader);
+    String written = findValidLogicalName(writer);
+    String expected = findValidLogicalName(reader);
     if (expected == null) {
-      return written == null || !written.contains("decimal") || reader.getType() != Type.STRING;
+      return written == null
+          || !written.contains("decimal")
+          || reader.getType() != Schema.Type.STRING;
     }
     return written == null ? !expected.contains("decimal") : written.equals(expected);
+  }
+
+  /** Avro ignores a decimal's annotation on any other type than bytes. */
+  private static @Nullable String findValidLogicalName(Schema schema) {
+    String name = findLogicalName(schema);
+    boolean hasBytes =
+        schema.getType() == Schema.Type.BYTES || schema.getType() == Schema.Type.FIXED;
+    return name != null && name.contains("decimal") && !hasBytes ? null : name;
   }
 
   private static boolean isRenamed(Schema writer, Schema reader) {
@@ -114,20 +134,20 @@ final class TypeMatcher {
   }
 
   /** Every value fits. */
-  private static boolean isWidened(Type writer, Type reader) {
+  private static boolean isWidened(Schema.Type writer, Schema.Type reader) {
     return switch (writer) {
-      case INT -> reader == Type.LONG || reader == Type.DOUBLE;
-      case FLOAT -> reader == Type.DOUBLE;
-      case STRING -> reader == Type.BYTES;
+      case INT -> reader == Schema.Type.LONG || reader == Schema.Type.DOUBLE;
+      case FLOAT -> reader == Schema.Type.DOUBLE;
+      case STRING -> reader == Schema.Type.BYTES;
       default -> false;
     };
   }
 
   /** Some values fit. */
-  private static boolean isPromoted(Type writer, Type reader) {
+  private static boolean isPromoted(Schema.Type writer, Schema.Type reader) {
     return switch (writer) {
-      case INT, LONG -> reader == Type.FLOAT || reader == Type.DOUBLE;
-      case BYTES -> reader == Type.STRING;
+      case INT, LONG -> reader == Schema.Type.FLOAT || reader == Schema.Type.DOUBLE;
+      case BYTES -> reader == Schema.Type.STRING;
       default -> false;
     };
   }

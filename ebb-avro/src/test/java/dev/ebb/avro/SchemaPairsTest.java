@@ -1,6 +1,7 @@
 package dev.ebb.avro;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ebb.api.Format;
 import dev.ebb.api.codec.Bytes;
@@ -118,6 +119,52 @@ class SchemaPairsTest {
             .build();
     assertThat(readFromTopic(record, createSchema(event.formatted("a"))))
         .isEqualTo(SchemaPairs.REFUSED);
+  }
+
+  @Test
+  void convertsARenamedRecordToTheOnlyBranchWithItsFields() {
+    String record = "{'type':'record','name':'%s','fields':[{'name':'%s','type':'string'}]}";
+    String union =
+        "[%s,%s]"
+            .formatted(
+                record.formatted("CreditCard", "number"), record.formatted("Cash", "currency"));
+
+    assertThat(listChanges(record.formatted("Card", "number"), union))
+        .as(
+            "0.4.0 has %s",
+            Revision.V4.call(() -> listChanges(record.formatted("Card", "number"), union)))
+        .isNotEmpty()
+        .noneMatch(change -> change.startsWith("INCOMPATIBLE"));
+  }
+
+  @Test
+  void followsAnAliasToANameThatAnotherFieldHasTaken() {
+    Schema reader =
+        SchemaPairs.parseSchema(
+            "{'type':'record','name':'A','fields':[{'name':'value','type':'int','default':0},"
+                + "{'name':'gross','aliases':['value'],'type':'int','default':0}]}");
+
+    assertThat(readFromTopic(createRecord("'int'", 120), reader))
+        .isEqualTo("{\"value\": 0, \"gross\": 120}");
+  }
+
+  @Test
+  void ignoresADecimalAnnotationOnAString() {
+    GenericRecord record = createRecord("{'type':'string','logicalType':'decimal'}", "1.5");
+
+    assertThat(readFromTopic(record, createSchema("'string'"))).isEqualTo(record.toString());
+  }
+
+  @Test
+  void writesNoOtherObjectAsAString() {
+    GenericRecord record = createRecord("'string'", ByteBuffer.allocate(1));
+
+    assertThatThrownBy(() -> readFromTopic(record, record.getSchema()))
+        .hasStackTraceContaining("CharSequence");
+  }
+
+  private static GenericRecord createRecord(String fieldType, Object value) {
+    return new GenericRecordBuilder(createSchema(fieldType)).set("value", value).build();
   }
 
   private static List<String> listChanges(String writtenType, String expectedType) {

@@ -120,8 +120,12 @@ final class SchemaComparator {
 
   private Converter compareDefinitions(Schema written, Schema expected, Location location) {
     if (Branches.isAnonymousUnion(written) || Branches.isAnonymousUnion(expected)) {
-      return compareBranches(
-          new Branches(written, writtenRoot), new Branches(expected, expectedRoot), location);
+      var source = new Branches(written, writtenRoot);
+      var target = new Branches(expected, expectedRoot);
+      // Without any match, a renamed record can still become a variant by its fields.
+      if (Arrays.stream(source.matchTypes(target)).anyMatch(tag -> tag >= 0)) {
+        return compareBranches(source, target, location);
+      }
     }
     return switch (written) {
       case Scalar _, BuiltIn _, Opaque _ when written.equals(expected) -> Converter.ofIdentity();
@@ -435,9 +439,6 @@ final class SchemaComparator {
 
   private Converter compareBranches(Branches written, Branches expected, Location location) {
     int[] tags = written.matchTypes(expected);
-    if (Arrays.stream(tags).allMatch(tag -> tag < 0)) {
-      return addTypeChange(Severity.INCOMPATIBLE, written.schema(), expected.schema(), location);
-    }
     if (Branches.isAnonymousUnion(written.schema()) != Branches.isAnonymousUnion(expected.schema())
         || IntStream.range(0, tags.length).anyMatch(tag -> tags[tag] != tag)) {
       addTypeChange(Severity.COMPATIBLE, written.schema(), expected.schema(), location);
