@@ -40,6 +40,7 @@ class ConnectorRoutesTest {
             new InetSocketAddress(0),
             new ByteArrayInputStream(Codecs.LONG.toByteArray(7L)),
             _ -> !messages.isEmpty(),
+            /* isFirstOnConnection= */ true,
             "source");
 
     routes.createRoutes().stream()

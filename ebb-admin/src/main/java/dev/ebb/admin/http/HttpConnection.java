@@ -44,9 +44,10 @@ final class HttpConnection {
   void serveRequests(BlockingChannel channel) {
     try {
       boolean staysOpen = true;
-      while (staysOpen) {
+      for (boolean isFirst = true; staysOpen; isFirst = false) {
         staysOpen =
-            serveRequest(channel, (HttpRequest) channel.readMessage(IDLE_TIMEOUT.toNanos()));
+            serveRequest(
+                channel, (HttpRequest) channel.readMessage(IDLE_TIMEOUT.toNanos()), isFirst);
       }
     } catch (IOException failure) {
       LOG.debug("Closing an HTTP connection: {}", failure.toString());
@@ -57,7 +58,8 @@ final class HttpConnection {
   }
 
   /** Returns whether the connection stays open. */
-  private boolean serveRequest(BlockingChannel channel, HttpRequest head) throws IOException {
+  private boolean serveRequest(BlockingChannel channel, HttpRequest head, boolean isFirst)
+      throws IOException {
     var body = new RequestBody(channel);
     Response response;
     try {
@@ -70,6 +72,7 @@ final class HttpConnection {
               channel.getRemoteAddress(),
               body,
               channel::awaitDisconnect,
+              isFirst,
               /* pathSuffix= */ "");
       response = router.createResponse(request, this::recordAuthorization);
     } catch (HttpException refusal) {

@@ -21,6 +21,7 @@ public record Request(
     SocketAddress remoteAddress,
     InputStream body,
     Client client,
+    boolean isFirstOnConnection,
     String pathSuffix) {
   /** The other end of the connection. */
   public interface Client {
@@ -34,7 +35,16 @@ public record Request(
   }
 
   Request withPathSuffix(String suffix) {
-    return new Request(method, uri, headers, localAddress, remoteAddress, body, client, suffix);
+    return new Request(
+        method,
+        uri,
+        headers,
+        localAddress,
+        remoteAddress,
+        body,
+        client,
+        isFirstOnConnection,
+        suffix);
   }
 
   public boolean hasContentType(String mediaType) {

@@ -14,6 +14,7 @@ import dev.ebb.gateway.rpc.TopicWriter;
 import dev.ebb.worker.forwarding.ForwarderServer;
 import dev.ebb.worker.topic.ProducerBatch;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.Objects;
@@ -116,8 +117,12 @@ public final class IngressRoutes {
     return recordCount;
   }
 
-  private static int hashConnection(Request request) {
-    return Objects.hash(request.localAddress().toString(), request.remoteAddress().toString());
+  /** A first request counts for its host, since many clients open a connection for each. */
+  static int hashConnection(Request request) {
+    return request.isFirstOnConnection()
+            && request.remoteAddress() instanceof InetSocketAddress remote
+        ? remote.getAddress().hashCode()
+        : Objects.hash(request.localAddress().toString(), request.remoteAddress().toString());
   }
 
   private static boolean isSingleValue(Request request) {

@@ -153,6 +153,9 @@ public enum ReplayRules {
 
   // Event time
 
+  /** A batch's timestamp is that of its last record, and not the latest. */
+  LAST_RECORD_TIMESTAMP(Revision.V4),
+
   /** A stall never lists the unknown producer, which would be taken for a known one. */
   UNAWAITED_SILENT_OWNERS(Revision.V4),
 

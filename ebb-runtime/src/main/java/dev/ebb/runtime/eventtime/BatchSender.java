@@ -18,7 +18,7 @@ public sealed interface BatchSender permits SourceReport, BatchSender.Producer {
    * An ordinary producer, which does not report its backlog as a connector does.
    *
    * @param id its producer id, or else a number for its connection
-   * @param timestampMs the timestamp of the batch's last record, or a negative number
+   * @param timestampMs the batch's latest timestamp, or a negative number
    * @param activeDurationMs the span of the batch's timestamps, less the longest gap between them
    */
   record Producer(
@@ -26,6 +26,9 @@ public sealed interface BatchSender permits SourceReport, BatchSender.Producer {
       implements BatchSender {
     /** The id of the test driver, which no network fault can cut off. */
     public static final long IN_PROCESS_ID = -1;
+
+    /** This id and all higher ones stand for connections. */
+    public static final long MIN_CONNECTION_ID = Long.MAX_VALUE - 0xffff_ffffL;
 
     /** From level 5 on, the record count follows. */
     private static final Codec<Producer> CODEC = new RevisionCodec<>(Producer.class, Revision.V4);
@@ -37,13 +40,18 @@ public sealed interface BatchSender permits SourceReport, BatchSender.Producer {
     public static Producer of(long id, List<Message> messages) {
       long firstMs = messages.getFirst().timestampMs();
       long previousMs = firstMs;
+      long latestMs = firstMs;
       long maxGapMs = 0;
       for (Message message : messages) {
         maxGapMs = Math.max(maxGapMs, message.timestampMs() - previousMs);
         previousMs = message.timestampMs();
+        latestMs = Math.max(latestMs, previousMs);
       }
       return new Producer(
-          id, previousMs, Math.max(0, previousMs - firstMs - maxGapMs), messages.size());
+          id,
+          ReplayRules.LAST_RECORD_TIMESTAMP.isActive() ? previousMs : latestMs,
+          Math.max(0, previousMs - firstMs - maxGapMs),
+          messages.size());
     }
 
     @Override

@@ -41,7 +41,8 @@ record ProducerClock(
    *
    * @param partitionTimeMs the latest event time of all producers
    */
-  record Arrival(long eventTimeMs, long partitionTimeMs, long nowMs, long availableMs) {
+  record Arrival(
+      long eventTimeMs, long partitionTimeMs, long nowMs, long availableMs, boolean hasProducerId) {
     long getLagMs() {
       return nowMs - eventTimeMs;
     }
@@ -228,6 +229,8 @@ record ProducerClock(
     // One slow batch of a producer that is otherwise current says nothing about its next.
     boolean hasLastingLag =
         !isBrief
+            // A connection's successor has another id, so each reconnect would leave this hold.
+            && batch.hasProducerId
             && (minLagMs <= settings.getMaxAge().toMillis() || gainsOnTaskTime(batch, settings))
             && lastLagMs > disorderMs / 2
             && (lastLagMs > MAX_CURRENT_LAG_MS || batch.getLagMs() <= MAX_CURRENT_LAG_MS);

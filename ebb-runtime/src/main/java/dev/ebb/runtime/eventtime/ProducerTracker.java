@@ -199,7 +199,13 @@ public final class ProducerTracker {
    */
   public boolean addBatch(long producerId, long eventTimeMs, long partitionTimeMs) {
     long availableMs = getAvailableMs();
-    var batch = new ProducerClock.Arrival(eventTimeMs, partitionTimeMs, nowMs, availableMs);
+    var batch =
+        new ProducerClock.Arrival(
+            eventTimeMs,
+            partitionTimeMs,
+            nowMs,
+            availableMs,
+            producerId < BatchSender.Producer.MIN_CONNECTION_ID);
     ProducerClock previous = clocksById.get(producerId);
     if (previous == null) {
       evictIfFull();

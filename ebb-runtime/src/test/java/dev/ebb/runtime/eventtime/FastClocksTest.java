@@ -4,9 +4,11 @@ import static dev.ebb.runtime.eventtime.IngressStall.Kind.PAUSE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ebb.api.EventTimeSettings;
+import dev.ebb.api.Message;
 import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.api.compat.Revision;
 import java.time.Duration;
+import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -28,6 +30,16 @@ class FastClocksTest {
     PRODUCER_WITH_DEVICE_TIMESTAMPS,
     NEW_SOURCE,
     SOURCE_WITH_DEVICE_TIMESTAMPS
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"V4", "V5"})
+  void takesNoSendTimeFromASlowDeviceThatIsLastInItsBatch(Revision revision) {
+    List<Message> batch =
+        List.of(new Message(null, null, List.of(), 9000), new Message(null, null, List.of(), 5));
+
+    assertThat(revision.call(() -> BatchSender.Producer.of(1, batch)).timestampMs())
+        .isEqualTo(ReplayRules.LAST_RECORD_TIMESTAMP.isActiveIn(revision) ? 5 : 9000);
   }
 
   @ParameterizedTest

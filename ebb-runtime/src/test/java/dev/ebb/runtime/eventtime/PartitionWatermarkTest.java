@@ -193,6 +193,19 @@ class PartitionWatermarkTest {
   }
 
   @Test
+  void followsADelayedFeedWithoutAnIdToItsNextConnection() {
+    long connectionId = BatchSender.Producer.MIN_CONNECTION_ID;
+    partition.repeatEachSecond(
+        30, () -> partition.sendBatch(connectionId, partition.timeMs - 3000));
+    long reconnectTimeMs = partition.timeMs;
+
+    partition.repeatEachSecond(
+        4, () -> partition.sendBatch(connectionId + 1, partition.timeMs - 3000));
+
+    assertThat(partition.getWatermark().timeMs()).isGreaterThan(reconnectTimeMs - 3000);
+  }
+
+  @Test
   void waitsOnlyBrieflyAfterOneSlowBatch() {
     sendCurrentRecords(30, 2);
     partition.advanceTime(1000);
