@@ -1,0 +1,16 @@
+# New bugs per hour of independent testing
+
+A find counts if it repeated on real processes, and passed without its trigger. The times include each test's build.
+
+| Tested code | Part | Minutes | New bugs |
+| --- | --- | --- | --- |
+| `164fbdae` | The core, with relays, proxies, zones, TLS and S3 | 44 | 3 |
+| | Clients and connectors | 37 | 6 |
+| | Upgrades, restores and recoveries | 39 | 9 |
+| The fixes up to `c7eb3c7e` | Codecs, state and speculative calls | 20 | 5 |
+| Up to `ab93b0cf` | Deploys and connectors | 23 | 5 |
+| Up to `91f13d2a` | Event time | 22 | 5 |
+| Up to `f70e80b0` | Avro, recoveries and dead letters | 21 | 5 |
+
+That is 9 an hour in parts that nobody had tried, and 14 an hour in fresh fixes. Of those 20, 19 were regressions, although each fix had a test and passed its case. Most were found in the same way: run
+a correct program on the real 0.4.0, upgrade, and raise the feature level. A fix that switches on with the level changes the meaning of code that is already deployed.
