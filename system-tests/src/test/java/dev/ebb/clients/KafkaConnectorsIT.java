@@ -33,6 +33,8 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.admin.TransactionDescription;
+import org.apache.kafka.clients.admin.TransactionListing;
 import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -146,8 +148,8 @@ class KafkaConnectorsIT {
 
   private void verifyStartFencesWritersThatNoGroupNames(Admin admin) throws Exception {
     admin.createTopics(List.of(new NewTopic("fenced", 1, (short) 1))).all().get();
-    var context =
-        new SinkContext("recovered", "out", "fenced", Map.of("bootstrap.servers", broker));
+    var properties = Map.of("bootstrap.servers", broker, "transaction.timeout.ms", "45000");
+    var context = new SinkContext("recovered", "out", "fenced", properties);
     List<SinkBatch> batches = List.of(new SinkBatch(0, 0, 1, List.of(new Message(null, null))));
     try (Sink sink = new KafkaSinkFactory().createSink(context)) {
       await().atMost(Program.TIMEOUT).ignoreExceptions().untilAsserted(sink::prepareTarget);
@@ -157,6 +159,15 @@ class KafkaConnectorsIT {
         assertThatThrownBy(() -> writer.writeBatches(batches)).isInstanceOf(IOException.class);
       }
     }
+    // A broker refuses a timeout above its maximum, which only the configured one is known to obey.
+    List<String> fencedIds =
+        admin.listTransactions().all().get().stream()
+            .map(TransactionListing::transactionalId)
+            .filter(id -> id.endsWith(":forgotten"))
+            .toList();
+    assertThat(admin.describeTransactions(fencedIds).all().get().values())
+        .extracting(TransactionDescription::transactionTimeoutMs)
+        .containsExactly(45_000L);
   }
 
   /** Returns the Kafka port of a copy of {@code original} with another shard count. */

@@ -6,13 +6,17 @@ import dev.ebb.api.sink.TransactionalSink;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.FenceProducersOptions;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 
 /**
@@ -103,8 +107,11 @@ final class KafkaSink implements TransactionalSink {
   @SuppressWarnings("FutureReturnValueIgnored") // After a failed send, the next start fences again.
   private void fenceListedWriters(Admin admin) throws IOException, InterruptedException {
     Set<String> transactionalIds = offsetsTopic.readWriters(admin);
+    // The call's timeout is also sent as the transaction timeout, which the broker limits.
+    var options = new FenceProducersOptions().timeoutMs(getTransactionTimeoutMs());
     KafkaClients.awaitResult(
-        admin.fenceProducers(transactionalIds).all(), "cannot fence the sink's earlier writers");
+        admin.fenceProducers(transactionalIds, options).all(),
+        "cannot fence the sink's earlier writers");
     Map<String, Object> config = KafkaClients.createConfig(context.properties());
     config.remove("transactional.id");
     try (var producer =
@@ -112,6 +119,16 @@ final class KafkaSink implements TransactionalSink {
       transactionalIds.forEach(
           id -> producer.send(offsetsTopic.createWriterRecord(id, /* isFenced= */ true)));
     }
+  }
+
+  private int getTransactionTimeoutMs() {
+    String name = ProducerConfig.TRANSACTION_TIMEOUT_CONFIG;
+    String configured = context.properties().get(name);
+    return (Integer)
+        Objects.requireNonNull(
+            configured == null
+                ? ProducerConfig.configDef().defaultValues().get(name)
+                : ConfigDef.parseType(name, configured, ConfigDef.Type.INT));
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // A failed send makes the commit fail.
