@@ -8,4 +8,4 @@
 
 **Test.** `JdbcSinkIT`.
 
-**Limit.** `RESET timezone` returns to the driver's value, and an ordinary user cannot read the server's, so `log_timezone` stands in for it. An object with other fields remains text, since a table's keys may be JSON texts.
+**Limit.** `RESET timezone` returns to the driver's value, and an ordinary user cannot read the server's, so `log_timezone` stands in for it. For keys that are JSON texts, see [the later fix](jdbc-json-text-keys.md).

@@ -21,9 +21,11 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -254,6 +256,7 @@ class JdbcSinkIT {
           text        | "A-1"                  | A-1
           text        | "A-1"                  | {"skuCode": "A-1"}
           text        | "{\\"id\\": 1}"          | {"id": 1}
+          varchar(3)  | "A-1"                  | {"skuCode": "A-1"}
           int         | 7                      | {"sku_code": 7}
           jsonb       | {"id": 1}              | {"id":1}
           bytea       | "AQID"                 | AQID
@@ -264,6 +267,45 @@ class JdbcSinkIT {
     writeDeletion(key);
 
     assertThat(database.executeSql("SELECT * FROM other")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"text", "char(40)", "label", "jsonb"})
+  void deletesTheRowThatHasAWholeJsonKey(String type) throws Exception {
+    database.executeSql("DROP DOMAIN IF EXISTS label CASCADE; CREATE DOMAIN label AS varchar(40)");
+    openTable("id " + type + " PRIMARY KEY, depot int");
+    database.executeSql(
+        """
+        INSERT INTO other VALUES ('1', 1), ('{"id": 1}', 2), ('{"id": 1, "depot": 3}', 3),
+          ('{"id": 1, "region": "eu"}', 4)
+        """);
+    writeDeletion("{\"id\": 1}");
+    writeDeletion("{\"id\": 1, \"depot\": 3}");
+    writeDeletion("{\"id\": 1, \"region\": \"eu\"}");
+    writeDeletion("{\"id\": 1, \"region\": \"absent\"}");
+
+    assertThat(database.executeSql("SELECT depot FROM other")).containsExactly("1");
+  }
+
+  @Test
+  void boundsItsPlansAndKeepsTheOrderOfRecordsWithDifferentFields() throws Exception {
+    database.executeSql(
+        """
+        CREATE FUNCTION count_plans() RETURNS bigint LANGUAGE sql
+          AS $$SELECT count(*) FROM pg_backend_memory_contexts WHERE name = 'CachedPlan'$$
+        """);
+    openTable(
+        "id int, row_number serial, plan_count bigint DEFAULT count_plans()"
+            + formatSetBits(1023, ", c%d int"));
+    writeValues(
+        IntStream.range(1, 1024)
+            .mapToObj(id -> "{\"id\": " + id + formatSetBits(id, ", \"c%d\": 1") + "}")
+            .toArray(String[]::new));
+
+    assertThat(
+            database.executeSql(
+                "SELECT count(*), max(plan_count) < 700 FROM other WHERE id = row_number"))
+        .containsExactly("1023 t");
   }
 
   @Test
@@ -283,6 +325,10 @@ class JdbcSinkIT {
           bytea       | "AQID"                                     | '\\x010203'
           bytea       | "\\\\x01"                                    | '\\x01'
           bytea[]     | ["AQ==", null, ""]                         | ARRAY['\\x01', NULL, '']
+          bytea[]     | "{}"                                       | '{}'
+          bytea[]     | "{a,NULL}"                                 | ARRAY['\\x61', NULL]
+          bytea[]     | [["AQ=="], ["Ag=="]]                       | ARRAY[['\\x01'], ['\\x02']]
+          photo[]     | "{a}"                                      | ARRAY['\\x61']
           photo       | "AQID"                                     | '\\x010203'
           scan[]      | [{"note": "AQID", "image": "AQID"}]        | ARRAY[('AQID', '\\x010203')]
           text        | "10:00Z[UTC]"                              | '10:00Z[UTC]'
@@ -392,6 +438,12 @@ class JdbcSinkIT {
                 url,
                 "SELECT count(*), current_setting('enable_seqscan') FROM pg_prepared_statements"))
         .containsExactly("0 on");
+  }
+
+  private static String formatSetBits(int bits, String template) {
+    return BitSet.valueOf(new long[] {bits}).stream()
+        .mapToObj(template::formatted)
+        .collect(Collectors.joining());
   }
 
   private void openTable(String columns) throws Exception {

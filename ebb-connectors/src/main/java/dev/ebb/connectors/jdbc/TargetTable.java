@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -42,26 +43,45 @@ record TargetTable(String sqlName, List<Column> columns) {
         format_type(atttypid, atttypmod) AS sql_type,
         EXISTS (SELECT FROM pg_constraint
           WHERE conrelid = attrelid AND contype = 'p' AND attnum = ANY (conkey)) AS is_key,
-        (WITH RECURSIVE part (path, type) AS (
-            SELECT '{}'::name[], atttypid
+        (WITH RECURSIVE part (path, type, suffix) AS (
+            SELECT '{}'::name[], atttypid, ''
             UNION ALL
-            SELECT path || inner_part.name, inner_part.type
+            SELECT path || inner_part.name, inner_part.type, inner_part.suffix
             FROM part JOIN pg_type AS t ON t.oid = part.type, LATERAL (
-              SELECT '{}'::name[], unnest(array_remove(ARRAY[t.typbasetype, t.typelem], 0))
+              SELECT '{}'::name[], unnest(array_remove(ARRAY[t.typbasetype, t.typelem], 0)),
+                CASE WHEN t.typelem = 0 THEN part.suffix ELSE '[]' END
               UNION ALL
-              SELECT ARRAY[a.attname], a.atttypid FROM pg_attribute AS a
-              WHERE a.attrelid = t.typrelid AND a.attnum > 0) AS inner_part (name, type))
-          SELECT coalesce(json_agg(type::regtype::name || path), '[]') FROM part
-          WHERE type = ANY ('{bytea,date,timestamp,timestamptz}'::regtype[])) AS converted_parts
+              SELECT ARRAY[a.attname], a.atttypid, '' FROM pg_attribute AS a
+              WHERE a.attrelid = t.typrelid AND a.attnum > 0) AS inner_part (name, type, suffix))
+          SELECT coalesce(json_agg(concat(type::regtype, suffix)::name || path), '[]') FROM part
+          WHERE type = ANY ('{bytea,date,timestamp,timestamptz}'::regtype[])) AS converted_parts,
+        (WITH RECURSIVE base (type) AS (
+            SELECT atttypid
+            UNION ALL
+            SELECT typbasetype FROM base JOIN pg_type AS t ON t.oid = base.type)
+          SELECT format_type(type, -1) FROM base JOIN pg_type AS t ON t.oid = base.type
+          WHERE typbasetype = 0 AND (typcategory = 'S' OR type = 'jsonb'::regtype)) AS text_type
       FROM pg_attribute WHERE attrelid = to_regclass(?) AND attnum > 0 AND NOT attisdropped
       ORDER BY attnum
       """;
 
+  /**
+   * @param textType the type without its length and constraints, if it can hold a JSON text
+   */
   record Column(
-      String name, String sqlName, String sqlType, boolean isKey, TextConversions conversions) {}
+      String name,
+      String sqlName,
+      String sqlType,
+      @Nullable String textType,
+      boolean isKey,
+      TextConversions conversions) {}
 
-  /** What a statement does. Records of the same shape share one. */
-  record Shape(boolean isDeletion, List<Column> columns) {}
+  /**
+   * What a statement does. Records of the same shape share one.
+   *
+   * @param hasKeyText whether the argument is an array of a deletion's whole key and its fields
+   */
+  record Shape(boolean isDeletion, boolean hasKeyText, List<Column> columns) {}
 
   record Change(Shape shape, String json) {}
 
@@ -84,6 +104,7 @@ record TargetTable(String sqlName, List<Column> columns) {
                 rows.getString("attname"),
                 rows.getString("sql_name"),
                 rows.getString("sql_type"),
+                rows.getString("text_type"),
                 rows.getBoolean("is_key"),
                 new TextConversions(typesByPath)));
       }
@@ -113,6 +134,9 @@ record TargetTable(String sqlName, List<Column> columns) {
       throw new RejectedRecordException(
           "a record without a value deletes a row, so it needs a key, and the table a primary key");
     }
+    if (keyColumns.size() == 1 && keyColumns.getFirst().textType != null) {
+      return createTextDeletion(decodeText(key, "key"), keyColumns.getFirst());
+    }
     Change deletion =
         createChange(
             /* isDeletion= */ true,
@@ -128,6 +152,9 @@ record TargetTable(String sqlName, List<Column> columns) {
 
   /** {@code argument} is the SQL for the record's JSON. */
   String formatStatement(Shape shape, String argument) {
+    if (shape.hasKeyText) {
+      return formatTextDeletion(shape.columns, argument);
+    }
     String record =
         "json_to_record(%s) AS r (%s)"
             .formatted(argument, joinColumns(shape.columns, "%1$s %2$s", ", "));
@@ -143,6 +170,21 @@ record TargetTable(String sqlName, List<Column> columns) {
         ? insert + record
         : formatUpsert(
             record, insert, shape.columns.stream().filter(column -> !column.isKey).toList());
+  }
+
+  /** The key's fields count only if no row has its whole text, which only the server knows. */
+  private String formatTextDeletion(List<Column> named, String argument) {
+    Column keyColumn = listKeyColumns().getFirst();
+    String rows =
+        "FROM %s AS t WHERE t.%s = (%s->>0)::%s"
+            .formatted(sqlName, keyColumn.sqlName, argument, keyColumn.textType);
+    String fieldDeletion =
+        named.equals(List.of(keyColumn))
+            ? formatStatement(
+                new Shape(/* isDeletion= */ true, /* hasKeyText= */ false, named), argument + "->1")
+            : "RAISE 'the key must have exactly the field of the primary key'";
+    return "IF EXISTS (SELECT %1$s) THEN DELETE %1$s; ELSE %2$s; END IF"
+        .formatted(rows, fieldDeletion);
   }
 
   /**
@@ -185,7 +227,8 @@ record TargetTable(String sqlName, List<Column> columns) {
           new RawValue(column.conversions.convertValue(field.getValue(), column.name)));
       named.add(column);
     }
-    return new Change(new Shape(isDeletion, named), MAPPER.writeValueAsString(row));
+    return new Change(
+        new Shape(isDeletion, /* hasKeyText= */ false, named), MAPPER.writeValueAsString(row));
   }
 
   /** Letter case and underscores count only where they tell columns apart. */
@@ -208,16 +251,32 @@ record TargetTable(String sqlName, List<Column> columns) {
     return column.name.replace("_", "").equalsIgnoreCase(fieldName.replace("_", ""));
   }
 
+  /** {@code column} can hold JSON texts, so an object of columns that names it is ambiguous. */
+  private Change createTextDeletion(String key, Column column) throws RejectedRecordException {
+    Map<String, String> fields = parseFields(key);
+    String quotedKey = MAPPER.writeValueAsString(key);
+    if (hasField(fields, column)
+        && fields.keySet().stream()
+            .allMatch(name -> columns.stream().anyMatch(each -> isSimilar(each, name)))) {
+      Change byFields = createChange(/* isDeletion= */ true, fields);
+      return new Change(
+          new Shape(/* isDeletion= */ true, /* hasKeyText= */ true, byFields.shape.columns),
+          "[" + quotedKey + "," + byFields.json + "]");
+    }
+    boolean isJson = !fields.isEmpty() && "jsonb".equals(column.textType);
+    return createChange(/* isDeletion= */ true, Map.of(column.name, isJson ? key : quotedKey));
+  }
+
+  private static boolean hasField(Map<String, String> fields, Column column) {
+    return fields.keySet().stream().anyMatch(name -> isSimilar(column, name));
+  }
+
   /** A JSON object that names {@code column} has its value, and any other key is that value. */
   private static Map<String, String> parseKey(Bytes key, Column column)
       throws RejectedRecordException {
     String text = decodeText(key, "key");
     Map<String, String> fields = parseFields(text);
-    if (fields.keySet().stream().anyMatch(name -> isSimilar(column, name))) {
-      return fields;
-    }
-    boolean isJson = !fields.isEmpty() && column.sqlType.equals("jsonb");
-    return Map.of(column.name, isJson ? text : MAPPER.writeValueAsString(text));
+    return hasField(fields, column) ? fields : Map.of(column.name, MAPPER.writeValueAsString(text));
   }
 
   private List<Column> listKeyColumns() {

@@ -16,7 +16,8 @@ import tools.jackson.databind.json.JsonMapper;
  * Rewrites the strings of one column's JSON that Ebb's formats write in another form than
  * PostgreSQL reads: bytes as Base64, and a time with its zone's name.
  *
- * @param typesByPath bytea or a type of time, by the attributes of composite types that lead to it
+ * @param typesByPath bytea, a type of time or an array of either, by the attributes of composite
+ *     types that lead to it
  */
 record TextConversions(Map<List<String>, String> typesByPath) {
   private static final JsonMapper MAPPER = JsonMapper.shared();
@@ -33,12 +34,13 @@ record TextConversions(Map<List<String>, String> typesByPath) {
     try (JsonParser parser = MAPPER.createParser(json)) {
       for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
         String type = token == JsonToken.VALUE_STRING ? typesByPath.get(getPath(parser)) : null;
-        if (type != null) {
+        // A string in place of a whole array is a literal in PostgreSQL's own form.
+        if (type != null && (!type.endsWith("[]") || parser.streamReadContext().inArray())) {
           converted.append(json, copiedLength, (int) parser.currentTokenLocation().getCharOffset());
           String text = parser.getString();
           converted.append(
               MAPPER.writeValueAsString(
-                  type.equals("bytea")
+                  type.startsWith("bytea")
                       ? convertBytes(text, columnName)
                       : ZONE_NAME.matcher(text).replaceFirst("$1")));
           copiedLength = (int) parser.currentLocation().getCharOffset();
