@@ -15,3 +15,6 @@ the leader therefore gives its own cluster time, or, if it has none, the earlies
 **Cost.** Such a restart takes up to 3 s longer. For a minute after half of the nodes have left, the time follows no jump.
 
 **Tests.** `ClockQuorumTest`, and `ClockJumpTest.minorityOfWrongClocksChangesNoOutputWhileOthersAreAbsent`.
+
+**A regression of this fix.** With three of four nodes present, the bounds were the slowest and the fastest clock, and a restarted process takes the lower one. An independent test got HTTP records that were
+two hours old. The lower bound is now the leader's own cluster time, as far as that lies within the bounds. `ClockQuorumTest.givesANewProcessTheClustersTimeAndNotThatOfTheSlowestClock` shows it.

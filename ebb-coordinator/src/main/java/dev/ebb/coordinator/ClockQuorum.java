@@ -77,8 +77,14 @@ final class ClockQuorum {
       updateBounds(monotonicMs);
     }
     if (offsetBounds != null) {
+      long earliestMs = monotonicMs + offsetBounds.earliestMs();
+      long latestMs = monotonicMs + offsetBounds.latestMs();
+      // A new process takes the lower bound, which absent nodes can widen to a slow clock's time.
       return new ClusterClock.Bounds(
-          monotonicMs + offsetBounds.earliestMs(), monotonicMs + offsetBounds.latestMs());
+          ownClock.isSynchronized()
+              ? Math.clamp(ownClock.getTimeMs(), earliestMs, latestMs)
+              : earliestMs,
+          latestMs);
     }
     return monotonicMs - startMs < MAJORITY_TIMEOUT_MS
         ? null

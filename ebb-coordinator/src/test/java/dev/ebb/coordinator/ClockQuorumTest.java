@@ -50,6 +50,17 @@ class ClockQuorumTest {
     assertThat(quorum.findBounds(NODES.getFirst(), 5000).earliestMs()).isEqualTo(TRUE_TIME_MS);
   }
 
+  @Test
+  void givesANewProcessTheClustersTimeAndNotThatOfTheSlowestClock() {
+    ownClock.applyBounds(new ClusterClock.Bounds(TRUE_TIME_MS, TRUE_TIME_MS));
+    addSamples(0, -SKEW_MS, 0, 0);
+    var restarted = new ClusterClock(() -> 0, () -> TRUE_TIME_MS);
+
+    restarted.applyBounds(quorum.findBounds(NODES.get(1), 0));
+
+    assertThat(restarted.getTimeMs()).isEqualTo(TRUE_TIME_MS);
+  }
+
   private void addSamples(long monotonicMs, long... skewsMs) {
     for (int index = 0; index < skewsMs.length; index++) {
       quorum.addSample(NODES.get(index), TRUE_TIME_MS + skewsMs[index], monotonicMs);
