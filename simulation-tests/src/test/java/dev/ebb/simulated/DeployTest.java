@@ -69,6 +69,21 @@ class DeployTest {
     }
   }
 
+  /** Sets a timer for each of {@code days}, which emits that day. */
+  private record Reminders(List<Long> days) implements KeyedProcessFunction<Long, Long, Long> {
+    private static final long DAY_MS = Duration.ofDays(1).toMillis();
+
+    @Override
+    public void process(Long number, KeyedContext<Long, Long> context) {
+      days.forEach(day -> context.setTimer((context.getTimeMs() / DAY_MS + 1 + day) * DAY_MS));
+    }
+
+    @Override
+    public void onTimer(long timeMs, KeyedContext<Long, Long> context) {
+      context.emit(timeMs / DAY_MS);
+    }
+  }
+
   private final Simulation simulation = new Simulation(1);
   private SimulatedCluster cluster;
   private NumberClient client;
@@ -139,6 +154,19 @@ class DeployTest {
         .contains("--allow-key-change");
     cluster.deployPipeline(_ -> createDeferringPipeline(deferral, 1));
     cluster.waitForStatus("version 2 is current", status -> status.pipeline().version() == 2);
+  }
+
+  @Test
+  void acceptsAVersionThatAddsAnEarlierTimerToThree() {
+    verifyDeployOfReminders(List.of(3L, 7L, 14L), List.of(1L, 3L, 7L, 14L));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The key check fires only the first four timers of each version",
+      withExceptions = AssertionError.class)
+  void acceptsAVersionThatAddsAnEarlierTimerToFour() {
+    verifyDeployOfReminders(List.of(3L, 7L, 14L, 30L), List.of(1L, 3L, 7L, 14L, 30L));
   }
 
   @Test
@@ -340,6 +368,31 @@ class DeployTest {
     deferred
         .keyBy(number -> number, KeyType.LONG)
         .map("forward", number -> number, Codecs.LONG)
+        .sinkTo("results", NumberClient::toMessage);
+    return pipeline;
+  }
+
+  private void verifyDeployOfReminders(List<Long> currentDays, List<Long> nextDays) {
+    cluster = new SimulatedCluster(simulation, CONFIG, createReminderPipeline(currentDays));
+    client = new NumberClient(cluster);
+    simulation.runFor(Duration.ofSeconds(2));
+
+    cluster.deployPipeline(_ -> createReminderPipeline(nextDays));
+    simulation.runFor(Duration.ofSeconds(5));
+
+    ClusterStatus.Pipeline status = cluster.findStatus().orElseThrow().pipeline();
+    assertThat(status.version()).as("the version in %s", status).isEqualTo(2);
+  }
+
+  private static Pipeline createReminderPipeline(List<Long> days) {
+    var pipeline = new Pipeline();
+    pipeline
+        .readFrom("numbers")
+        .map("parse", NumberClient::toNumber, Codecs.LONG)
+        .keyBy(number -> number, KeyType.LONG)
+        .process("remind", new Reminders(days), Codecs.LONG)
+        .keyBy(day -> day, KeyType.LONG)
+        .map("forward", day -> day, Codecs.LONG)
         .sinkTo("results", NumberClient::toMessage);
     return pipeline;
   }

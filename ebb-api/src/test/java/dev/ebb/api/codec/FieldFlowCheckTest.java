@@ -23,6 +23,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The fields that a new version may not have are named {@code lost}. */
 @SuppressWarnings({"UnusedVariable", "UnusedMethod", "NullAway"})
@@ -247,6 +248,18 @@ class FieldFlowCheckTest {
     }
   }
 
+  /** It has the code of {@link Memo}, but its result depends on the earlier calls. */
+  static final class FirstTimes {
+    final transient Map<String, Long> lost = new HashMap<>();
+
+    long recordFirstTime(String id, long timeMs) {
+      if (!lost.containsKey(id)) {
+        lost.put(id, timeMs);
+      }
+      return lost.get(id);
+    }
+  }
+
   static final class Buffers extends Values {
     final transient StringBuilder text = new StringBuilder();
     final transient byte[] bytes = new byte[8];
@@ -429,6 +442,15 @@ class FieldFlowCheckTest {
       })
   void acceptsCachesBuffersAndCopies(Class<?> type) {
     assertThatNoException().isThrownBy(() -> RefusedFields.checkCodec(Codecs.ofFields(type)));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A map that is looked up before it is filled counts as a cache",
+      withExceptions = AssertionError.class)
+  void refusesStateThatHasTheCodeOfACache() {
+    assertThatThrownBy(() -> RefusedFields.checkCodec(Codecs.ofFields(FirstTimes.class)))
+        .hasMessageStartingWith("cannot store FirstTimes.lost: it ");
   }
 
   @Test
