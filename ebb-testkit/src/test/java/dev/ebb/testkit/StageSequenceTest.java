@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No watermark passes an output that an earlier stage still holds, and no idle topic holds one. */
 class StageSequenceTest {
@@ -191,6 +192,32 @@ class StageSequenceTest {
     assertThat(cluster.getTexts("out")).contains(text);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "An idle window takes the watermark of the live topic that its results later meet",
+      withExceptions = AssertionError.class)
+  void countsPeriodicUploadsWhoseResultsAreJoinedWithLiveTopic() {
+    assertThat(countPeriodicUploads(Revision.LATEST)).hasSize(20).containsOnly("2");
+  }
+
+  @Test
+  void replaysEarlierBlocksThatCountedPeriodicUploads() {
+    assertThat(countPeriodicUploads(Revision.V4)).hasSize(20).containsOnly("2");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "An idle window starts a hold when the topic that it follows passes its watermark",
+      withExceptions = AssertionError.class)
+  void keepsJoiningLaggingTopicWhenTheOtherTurnsIdle() {
+    assertThat(measureJoinLagMs(Revision.LATEST)).isLessThan(2 * WINDOW_MS);
+  }
+
+  @Test
+  void replaysEarlierBlocksThatKeptJoiningLaggingTopic() {
+    assertThat(measureJoinLagMs(Revision.V4)).isLessThan(2 * WINDOW_MS);
+  }
+
   @ParameterizedTest
   @MethodSource("listFirstWindows")
   void feedsResultsIntoSlidingWindowsThatAreNoShorter(Windows first) {
@@ -215,6 +242,73 @@ class StageSequenceTest {
         new Windows.Sliding(1200, 1200),
         new Windows.Sliding(900, 300),
         new Windows.Sessions(250));
+  }
+
+  /**
+   * Returns the counts of a topic that uploads its last 6 s every 6 s, and is idle in between. Four
+   * uploads complete 20 windows, with one record from each partition.
+   */
+  private static List<String> countPeriodicUploads(Revision revision) {
+    long periodMs = 6000;
+    long sizeMs = 1200;
+    var cluster =
+        new ManualCluster(
+            SHARD_COUNT,
+            pipeline -> {
+              KeyedStream<Long, Long> uploads = trackTimes(pipeline, "first", SHORT_TIMEOUT);
+              KeyedStream<Long, Long> live = trackTimes(pipeline, "second", SHORT_TIMEOUT);
+              var counts = countWindows("count", uploads, sizeMs);
+              counts.sinkTo("counts", count -> Format.TEXT.toMessage(count.value().toString()));
+              joinVersions(live, counts).sinkTo("out", Format.TEXT::toMessage);
+            });
+    cluster.revision = revision;
+    for (int upload = 0; upload < 4; upload++) {
+      long startMs = cluster.timeMs;
+      sendCurrentTimes(cluster, periodMs, 1);
+      for (long timeMs = startMs; timeMs < cluster.timeMs; timeMs += sizeMs) {
+        sendToAllPartitions(cluster, 0, timeMs);
+      }
+    }
+    cluster.advanceTime(STEP_MS);
+    sendToAllPartitions(cluster, 0, cluster.timeMs); // This closes the last of those windows.
+    cluster.advanceTime(periodMs);
+    return cluster.getTexts("counts");
+  }
+
+  /**
+   * Returns the age of the last joined record, 15 s after the topic of the versions has stopped.
+   * The other topic stays active, lags by {@code WINDOW_MS}, and has an idle timeout of 30 s.
+   */
+  private static long measureJoinLagMs(Revision revision) {
+    var cluster =
+        new ManualCluster(
+            SHARD_COUNT,
+            pipeline -> {
+              KeyedStream<Long, Long> rates = trackTimes(pipeline, "first", SHORT_TIMEOUT);
+              trackTimes(pipeline, "second", Duration.ofSeconds(30))
+                  .temporalJoin(
+                      countWindows("count", rates, 1000),
+                      time -> time,
+                      count -> count.window().startMs())
+                  .leftJoin("join", (time, _) -> time.toString(), Codecs.STRING)
+                  .sinkTo("out", Format.TEXT::toMessage);
+            });
+    cluster.revision = revision;
+    long stopMs = cluster.timeMs + 35_000; // The hold at the start has ended by then.
+    while (cluster.timeMs < stopMs + 15_000) {
+      if (cluster.timeMs < stopMs) {
+        sendToAllPartitions(cluster, 0, cluster.timeMs);
+      }
+      sendToAllPartitions(cluster, 1, cluster.timeMs - WINDOW_MS);
+      cluster.advanceTime(STEP_MS);
+    }
+    return cluster.timeMs - Long.parseLong(cluster.getTexts("out").getLast());
+  }
+
+  private static void sendToAllPartitions(ManualCluster cluster, int chain, long timeMs) {
+    for (int shard = 0; shard < SHARD_COUNT; shard++) {
+      cluster.sendTexts(new TaskId(chain, shard), List.of(Long.toString(timeMs)));
+    }
   }
 
   private static int countLateResults(Windows first, Windows next, Revision revision) {
