@@ -101,13 +101,9 @@ final class RatisStateMachine extends BaseStateMachine {
     }
   }
 
-  /** Loads a snapshot from the leader. Ratis has written it without a sync. */
+  /** Loads a snapshot from the leader. */
   @Override
   public void reinitialize() throws IOException {
-    Path file = storage.loadLatestSnapshot().getFile().getPath();
-    FileOperations.syncFile(file);
-    FileOperations.syncFile(file.resolveSibling("."));
-    FileOperations.syncFile(file.resolveSibling("..")); // Ratis has renamed the whole directory.
     restoreLatestSnapshot();
   }
 
@@ -193,7 +189,12 @@ final class RatisStateMachine extends BaseStateMachine {
     getLifeCycle().transition(LifeCycle.State.STARTING);
     SingleFileSnapshotInfo latest = storage.loadLatestSnapshot();
     if (latest != null) {
-      byte[] snapshot = Files.readAllBytes(latest.getFile().getPath());
+      // Ratis writes the leader's snapshot without a sync, perhaps just before this member's start.
+      Path file = latest.getFile().getPath();
+      FileOperations.syncFile(file);
+      FileOperations.syncFile(file.resolveSibling("."));
+      FileOperations.syncFile(file.resolveSibling("..")); // Ratis has renamed the whole directory.
+      byte[] snapshot = Files.readAllBytes(file);
       callOnLoop(
           () -> {
             replica.restoreSnapshot(snapshot);

@@ -50,13 +50,20 @@ class RatisPowerLossTest {
     group.close();
   }
 
-  @Test
-  void syncsInstalledSnapshot() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void syncsInstalledSnapshot(boolean isInstalledBeforeStart) throws IOException {
     group.commitThrough(1, 8);
     group.waitForAllPeers(1);
     NodeId follower = group.listFollowers().getFirst();
     group.stopPeer(follower);
     group.commitThrough(40, LARGE_ENTRY_BYTES);
+
+    if (isInstalledBeforeStart) {
+      group.startPeer(follower);
+      group.waitForAllPeers(40);
+      group.stopPeer(follower);
+    }
 
     Path recordingFile = directory.resolve("syncs.jfr");
     try (var recording = new Recording()) {
