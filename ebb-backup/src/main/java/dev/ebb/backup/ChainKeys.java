@@ -30,6 +30,7 @@ final class ChainKeys {
   private final boolean isLossAllowed;
   private final ShardSelector shardSelector = new ShardSelector();
   private long lostEntryCount;
+  private long alteredEntryCount;
 
   ChainKeys(OfflineVersions versions, int chainIndex, boolean isLossAllowed) {
     this.versions = versions;
@@ -100,8 +101,13 @@ final class ChainKeys {
     lostEntryCount++;
   }
 
-  /** Throws if an entry has no shard, unless the operator has accepted that. */
+  void countAlteredEntry() {
+    alteredEntryCount++;
+  }
+
+  /** Throws if an entry has no known shard, unless the operator has accepted that. */
   void checkLoss() throws IOException {
+    checkAlteredEntries();
     if (lostEntryCount == 0) {
       return;
     }
@@ -115,6 +121,22 @@ final class ChainKeys {
               + "; restore without --shards, or drop them with --allow-loss");
     }
     LOG.warn("Dropping {}", loss);
+  }
+
+  private void checkAlteredEntries() throws IOException {
+    if (alteredEntryCount == 0) {
+      return;
+    }
+    String loss =
+        ("another shard count may lose %d state entries of the stages %s, since the JSON of an"
+                + " earlier release may have altered a field in the text form of their keys, as by"
+                + " omitting an empty string")
+            .formatted(alteredEntryCount, listKeyedStages());
+    if (!isLossAllowed) {
+      throw new IOException(
+          loss + "; restore without --shards, or with --allow-loss, which keeps unaltered keys");
+    }
+    LOG.warn("Continuing although {}", loss);
   }
 
   private static boolean isUnordered(Schema schema) {

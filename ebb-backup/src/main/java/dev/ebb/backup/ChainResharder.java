@@ -147,6 +147,9 @@ final class ChainResharder {
                   || !keyed.tryMoveEntry(
                       key, value, encoded -> keys.findHash(encoded, old.id().shard()))) {
                 keys.countLostEntry();
+              } else if (tasks.size() % shardCount != 0 && keyed.mayHaveAlteredKey(key)) {
+                // With a divisor of the old count, the old shard determines the new one.
+                keys.countAlteredEntry();
               }
             });
     old.store().releaseIndexes();

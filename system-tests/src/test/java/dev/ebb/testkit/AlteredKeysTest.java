@@ -20,8 +20,10 @@ import dev.ebb.api.state.MapState;
 import dev.ebb.api.state.ValueState;
 import dev.ebb.json.Json;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.LocalTime;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.function.Consumer;
@@ -50,6 +52,14 @@ class AlteredKeysTest {
   record IgnoredField(String id, @JsonIgnore String variant) {}
 
   record PatternedTime(String id, @JsonFormat(pattern = "HH:mm") LocalTime time) {}
+
+  record PlainKey(
+      String id,
+      @Nullable String variant,
+      long number,
+      boolean isActive,
+      @Nullable Instant time,
+      @Nullable Map<String, Long> sizes) {}
 
   record Case<K>(Class<K> type, Function<String, K> keyFactory) {
     @Override
@@ -98,6 +108,44 @@ class AlteredKeysTest {
     assertThat(task.getTexts("results")).containsExactly("2 2 2", "1 1 1", "1 1 1");
   }
 
+  @ParameterizedTest
+  @MethodSource("listCases")
+  void reportsUnknownShardOnlyIfTextFormHasAlteredField(Case<?> keys) {
+    SingleTask upgraded = upgradeTask(keys, "a");
+    upgraded.runBlock(Revision.LATEST, "a");
+
+    for (SingleTask task : List.of(createLegacyTask(createDefinition(keys), "a"), upgraded)) {
+      assertThat(countAlteredEntries(task, keys, Object::toString)).isPositive();
+      assertThat(countAlteredEntries(task, keys, key -> key.toString().split(",", 2)[0])).isZero();
+    }
+  }
+
+  static List<Case<?>> listUnalteredCases() {
+    return List.of(
+        new Case<>(EmptyText.class, id -> new EmptyText(id, "red")),
+        new Case<>(EmptyList.class, id -> new EmptyList(id, List.of("red", ""))),
+        new Case<>(PlainKey.class, id -> new PlainKey(id, null, 0, false, Instant.EPOCH, null)),
+        new Case<>(PlainKey.class, id -> new PlainKey(id, "", 1, true, null, Map.of("a", 1L))));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listUnalteredCases")
+  void knowsShardOfKeyThatJsonCannotHaveAltered(Case<?> keys) {
+    SingleTask task = upgradeTask(keys, "a");
+    task.runBlock(Revision.LATEST, "a");
+
+    assertThat(countAlteredEntries(task, keys, Object::toString)).isZero();
+  }
+
+  @Test
+  void knowsShardOfKeyThatIsNewerThanTheUpgrade() {
+    var keys = new Case<>(EmptyText.class, id -> new EmptyText(id, id.equals("a") ? "red" : null));
+    SingleTask task = upgradeTask(keys, "a");
+    task.runBlock(Revision.LATEST, "a", "b");
+
+    assertThat(countAlteredEntries(task, keys, Object::toString)).isZero();
+  }
+
   /** See {@link dev.ebb.api.compat.ReplayRules#UNMATCHED_CONVERTED_KEYS}. */
   @Test
   void replaysBlockOfFourthReleaseWithoutThatState() {
@@ -108,22 +156,34 @@ class AlteredKeysTest {
     assertThat(task.getTexts("results")).containsExactly("1 1 1");
   }
 
-  private static <K> SingleTask upgradeTask(Case<K> keys, String... records) {
-    Format<K> format = Json.createFormat(keys.type);
-    Consumer<Pipeline> definition =
-        pipeline ->
-            pipeline
-                .readFrom("ids")
-                .map("parse", Format.TEXT::readValue, Codecs.STRING)
-                .keyBy(keys.keyFactory::apply, KeyType.of(format, _ -> ""))
-                .process(
-                    "count", new Counter<>(format, keys.keyFactory.apply("name")), Codecs.STRING)
-                .sinkTo("results", Format.TEXT::toMessage);
-    SingleTask task = SingleTask.createLegacy(1, List.of(), definition);
-    task.runBlock(Revision.V3, records);
+  private static <K> long countAlteredEntries(
+      SingleTask task, Case<K> keys, Function<Object, String> textForm) {
+    return task.countAlteredEntries(KeyType.of(Json.createFormat(keys.type), textForm::apply));
+  }
+
+  private static SingleTask upgradeTask(Case<?> keys, String... records) {
+    Consumer<Pipeline> definition = createDefinition(keys);
+    SingleTask task = createLegacyTask(definition, records);
     task.deployVersion(definition);
     task.getTexts("results").clear();
     return task;
+  }
+
+  private static SingleTask createLegacyTask(Consumer<Pipeline> definition, String... records) {
+    SingleTask task = SingleTask.createLegacy(1, List.of(), definition);
+    task.runBlock(Revision.V3, records);
+    return task;
+  }
+
+  private static <K> Consumer<Pipeline> createDefinition(Case<K> keys) {
+    Format<K> format = Json.createFormat(keys.type);
+    return pipeline ->
+        pipeline
+            .readFrom("ids")
+            .map("parse", Format.TEXT::readValue, Codecs.STRING)
+            .keyBy(keys.keyFactory::apply, KeyType.of(format, _ -> ""))
+            .process("count", new Counter<>(format, keys.keyFactory.apply("name")), Codecs.STRING)
+            .sinkTo("results", Format.TEXT::toMessage);
   }
 
   /** Counts in a value, a mapping and a blob's length. Its calls create the descriptors. */

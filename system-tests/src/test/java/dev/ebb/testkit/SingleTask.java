@@ -1,6 +1,7 @@
 package dev.ebb.testkit;
 
 import dev.ebb.api.Format;
+import dev.ebb.api.KeyType;
 import dev.ebb.api.Message;
 import dev.ebb.api.Pipeline;
 import dev.ebb.api.codec.Bytes;
@@ -10,6 +11,7 @@ import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.metadata.Layout;
 import dev.ebb.runtime.graph.Topology;
+import dev.ebb.runtime.keyed.EntryResharder;
 import dev.ebb.runtime.keyed.TaskState;
 import dev.ebb.runtime.operator.ChainExecutor;
 import dev.ebb.runtime.operator.ChainOutput;
@@ -92,6 +94,20 @@ final class SingleTask implements ChainOutput {
         .map(name -> Bytes.wrap(state.beginKey(state.openTable(name)).toByteArray()))
         .mapToInt(prefix -> store.openScan(prefix).readEntries().size())
         .sum();
+  }
+
+  /** Returns the number of entries whose new shard a restore with {@code keyType} cannot know. */
+  @SuppressWarnings("unchecked")
+  long countAlteredEntries(KeyType<?> keyType) {
+    List<String> tableNames = state.getTableNames();
+    var resharder =
+        new EntryResharder(
+            state, tableNames, topology.layout(), (KeyType<Object>) keyType, 2, /* output= */ null);
+    return tableNames.stream()
+        .map(name -> Bytes.wrap(state.beginKey(state.openTable(name)).toByteArray()))
+        .flatMap(prefix -> store.openScan(prefix).readEntries().stream())
+        .filter(entry -> resharder.mayHaveAlteredKey(entry.key()))
+        .count();
   }
 
   List<String> listErrors() {

@@ -14,7 +14,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Assigns the entries of one task to the shards of another shard count. Each task has numbered its
@@ -54,6 +56,7 @@ public final class EntryResharder {
   private final TaskState state;
   private final KeyType<Object> keyType;
   private final KeyForm form;
+  private final @Nullable BiPredicate<String, Object> alteredKeyCheck;
   private final Codec<Object> wakeupCodec;
   private final List<Codec<Object>> keyCodecsByTable;
   private final int shardCount;
@@ -75,6 +78,7 @@ public final class EntryResharder {
     this.state = state;
     this.keyType = keyType;
     form = StateUpgrade.readKeyForm(state, layout, keyType);
+    alteredKeyCheck = StateUpgrade.findAlteredKeyCheck(state, layout, keyType);
     wakeupCodec = form.getWakeupCodec();
     this.shardCount = shardCount;
     this.output = output;
@@ -120,6 +124,18 @@ public final class EntryResharder {
     Object decoded = keyCodecsByTable.get(table).decode(decoder);
     return decoded instanceof UnreadableKey
         || shardSelector.selectShard(keyType, decoded, oldShardCount) == oldShard;
+  }
+
+  /** Returns whether JSON may have altered the text form of the entry {@code key}. */
+  public boolean mayHaveAlteredKey(Bytes key) {
+    var decoder = new Decoder(key);
+    int table = (int) decoder.readVarLong();
+    if (alteredKeyCheck == null || !KEYED_KINDS.contains(tableKinds.get(table))) {
+      return false;
+    }
+    Object decoded = keyCodecsByTable.get(table).decode(decoder);
+    return !(decoded instanceof UnreadableKey)
+        && alteredKeyCheck.test(tableNames.get(table), decoded);
   }
 
   /**

@@ -95,7 +95,7 @@ public final class ConvertedKeys {
         : null;
   }
 
-  private boolean containsEntry(Bytes entryName) {
+  boolean containsEntry(Bytes entryName) {
     var storeKey = new Encoder();
     storeKey.writeVarLong(table.open());
     StateExpiry.REMAINING_BYTES.encode(entryName, storeKey);

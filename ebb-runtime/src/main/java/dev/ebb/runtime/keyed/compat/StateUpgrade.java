@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -101,6 +102,13 @@ public final class StateUpgrade {
     return LegacyTables.hasStartedUpgrade(state)
         ? new UpgradedKeys(state, keyType.codec(), /* rewrite= */ null, () -> 0)
         : new LegacyKeys(state, LegacyCodec.bindCodec(keyType.codec()));
+  }
+
+  /** Returns null, or a test of a table's name and a stored key: see {@link AlteredKeyCheck}. */
+  public static @Nullable BiPredicate<String, Object> findAlteredKeyCheck(
+      TaskState state, Layout layout, KeyType<Object> keyType) {
+    AlteredKeyCheck check = AlteredKeyCheck.createIfNeeded(state, layout, keyType);
+    return check == null ? null : check::mayHaveOtherText;
   }
 
   /** Returns the queue that a task has if it has written deadlines as earlier releases did. */
