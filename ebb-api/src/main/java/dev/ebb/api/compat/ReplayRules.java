@@ -226,7 +226,9 @@ public enum ReplayRules {
 
   /** A record that its codec refuses fails in its handoff, and not in the call that emits it. */
   UNCHECKED_EMITS(Revision.V3),
-  /** A handoff lacks its record's origin, so an idempotency key names the block that admits it. */
+  /**
+   * Handoffs, timers and merged records lack origins, so an idempotency key names a later block.
+   */
   HANDOFFS_WITHOUT_ORIGIN(Revision.V4),
   /** The end of a table's rows does not name its sender, and no load is repeated after a loss. */
   UNREPEATED_TABLE_LOADS(Revision.V4),

@@ -180,7 +180,7 @@ public final class BatchKeys {
     rollbackListeners.add(listener);
   }
 
-  KeyForm getForm() {
+  public KeyForm getForm() {
     return form;
   }
 

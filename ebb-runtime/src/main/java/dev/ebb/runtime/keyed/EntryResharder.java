@@ -161,6 +161,7 @@ public final class EntryResharder {
           "timers-value",
           "timer-overflow",
           "timer-pages",
+          "timer-origins",
           ConvertedKeys.TABLE_NAME -> {
         return tryMoveKeyedEntry(table, decoder, value, hashFinder);
       }

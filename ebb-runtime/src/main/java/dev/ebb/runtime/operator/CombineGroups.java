@@ -33,12 +33,16 @@ final class CombineGroups implements CallSite {
     /** Null while {@link #record} may differ from its decoded copy. */
     @Nullable Bytes encoded;
 
+    /** That of all merged records, if the stage leads to an outside call. */
+    @Nullable RecordOrigin origin;
+
     private @Nullable Object key;
     private int keyHash;
     private boolean isRejected;
 
-    Group(Object record, long firstPosition) {
+    Group(Object record, long firstPosition, @Nullable RecordOrigin origin) {
       this.record = record;
+      this.origin = origin;
       this.firstPosition = firstPosition;
     }
   }
@@ -85,21 +89,21 @@ final class CombineGroups implements CallSite {
   }
 
   /** Merges the input {@code record} at {@code position} into its group. */
-  void addInput(Object record, long position) {
+  void addInput(Object record, long position, @Nullable RecordOrigin origin) {
     Object key = combine.groupSelector().apply(record);
     Group group = groupsByKey.get(key);
     if (group != null) {
-      mergeRecord(group, record);
+      mergeRecord(group, record, origin);
     } else {
-      group = new Group(record, position);
+      group = new Group(record, position, origin);
       group.isNewInBlock = true;
       insertGroup(key, group);
     }
   }
 
   /** Adds a snapshot's record. {@code encoded} is null if it has been converted. */
-  void addRestoredRecord(Object record, @Nullable Bytes encoded) {
-    var group = new Group(record, 0);
+  void addRestoredRecord(Object record, @Nullable Bytes encoded, @Nullable RecordOrigin origin) {
+    var group = new Group(record, 0, origin);
     group.encoded = encoded;
     addGroup(combine.groupSelector().apply(record), group);
   }
@@ -197,7 +201,7 @@ final class CombineGroups implements CallSite {
     if (existing == null) {
       insertGroup(key, added);
     } else {
-      mergeRecord(existing, added.record);
+      mergeRecord(existing, added.record, added.origin);
     }
   }
 
@@ -208,7 +212,7 @@ final class CombineGroups implements CallSite {
     hasChanges |= group.encoded == null;
   }
 
-  private void mergeRecord(Group group, Object record) {
+  private void mergeRecord(Group group, Object record, @Nullable RecordOrigin origin) {
     // The merger may mutate the group's record before it throws.
     hasChanges = true;
     if (group.encoded != null) {
@@ -217,5 +221,8 @@ final class CombineGroups implements CallSite {
     group.record =
         Objects.requireNonNull(
             combine.merger().apply(group.record, record), "the merged record is null");
+    if (origin != null) {
+      group.origin = group.origin == null ? origin : group.origin.mergeWith(origin);
+    }
   }
 }

@@ -3,6 +3,7 @@ package dev.ebb.runtime.operator;
 import dev.ebb.api.Stage;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
+import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.api.codec.Schema;
@@ -14,6 +15,7 @@ import dev.ebb.runtime.schema.HistoryDecoder;
 import dev.ebb.runtime.schema.SchemaConversion;
 import dev.ebb.runtime.schema.Schemas;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
@@ -29,6 +31,9 @@ final class CombineOperator extends Operator {
   /** Ends the name of a buffer that describes unencodable groups. No stage's name has a slash. */
   static final String REJECTED_SUFFIX = "/rejected";
 
+  /** Ends the name of a buffer with each group's origin, or none. It precedes the groups'. */
+  static final String ORIGINS_SUFFIX = "/origins";
+
   private final Stage.Combine combine;
   private final Codec<Object> codec;
   private final Schema schema;
@@ -41,6 +46,10 @@ final class CombineOperator extends Operator {
   private final String bufferName;
   private final CombineGroups groups;
   private long flushTimeMs = Long.MAX_VALUE;
+  private List<Bytes> restoredOrigins = List.of();
+
+  /** It stays true, since a block that changes the list of buffers has no changelog. */
+  private boolean hasOrigins;
 
   CombineOperator(ChainContext chain, Stage stage, Stage.Combine combine) {
     super(chain, stage);
@@ -76,7 +85,9 @@ final class CombineOperator extends Operator {
       emit(combine.merger().apply(codec.fromByteArray(encoded), codec.fromByteArray(encoded)));
       return;
     }
-    groups.addInput(encodesGroups() ? isolateRecord(record) : record, getCallPosition());
+    RecordOrigin origin = storesOrigins() ? deriveStoredOrigin() : null;
+    hasOrigins |= origin != null;
+    groups.addInput(encodesGroups() ? isolateRecord(record) : record, getCallPosition(), origin);
     if (groups.getGroups().size() >= MAX_GROUP_COUNT) {
       flushGroups();
     } else if (flushTimeMs == Long.MAX_VALUE) {
@@ -136,9 +147,20 @@ final class CombineOperator extends Operator {
       }
     }
     var buffer = new CombineBuffer(bufferName, flushTimeMs, schema, records);
-    return rejected.isEmpty()
-        ? List.of(buffer)
-        : List.of(buffer, new CombineBuffer(stage.name() + REJECTED_SUFFIX, 0, schema, rejected));
+    if (!rejected.isEmpty()) {
+      return List.of(
+          buffer, new CombineBuffer(stage.name() + REJECTED_SUFFIX, 0, schema, rejected));
+    }
+    return hasOrigins ? List.of(createOriginBuffer(), buffer) : List.of(buffer);
+  }
+
+  private CombineBuffer createOriginBuffer() {
+    List<Bytes> origins =
+        groups.getGroups().stream()
+            .map(group -> group.origin == null ? Bytes.EMPTY : group.origin.toBytes())
+            .toList();
+    return new CombineBuffer(
+        stage.name() + ORIGINS_SUFFIX, 0, Codecs.BYTE_ARRAY.getSchema(), origins);
   }
 
   void discardGroups() {
@@ -153,6 +175,11 @@ final class CombineOperator extends Operator {
       buffer.records().forEach(description -> rejectInput(description, cause));
       return true;
     }
+    if (buffer.stageName().equals(stage.name() + ORIGINS_SUFFIX)) {
+      restoredOrigins = buffer.records();
+      hasOrigins = true;
+      return true;
+    }
     if (!buffer.getNameWithoutVersion().equals(stage.name())) {
       return false;
     }
@@ -163,11 +190,15 @@ final class CombineOperator extends Operator {
             chain.topology.layout().hasLegacyForm(buffer.getMinVersion()),
             buffer.schema(),
             SchemaConversion.createReader(buffer.schema(), codec));
+    Iterator<Bytes> origins = restoredOrigins.iterator();
+    restoredOrigins = List.of();
     for (Bytes encoded : buffer.records()) {
+      Bytes origin = origins.hasNext() ? origins.next() : Bytes.EMPTY;
       try {
         groups.addRestoredRecord(
             Objects.requireNonNull(reader.apply(new Decoder(encoded))),
-            isConverted ? null : encoded);
+            isConverted ? null : encoded,
+            origin.length() == 0 ? null : RecordOrigin.decode(new Decoder(origin)));
       } catch (Exception | AssertionError e) {
         rejectInput(encoded, e);
       }
@@ -202,6 +233,7 @@ final class CombineOperator extends Operator {
     int index = 0;
     for (Group group : groups.getGroups()) {
       beginCall(BatchKeys.NO_KEY, CombineGroups.getPosition(group, bufferPosition, index++));
+      setCallOrigin(group.origin);
       emit(group.record);
     }
     discardGroups();

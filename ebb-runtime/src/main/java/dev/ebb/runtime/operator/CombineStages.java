@@ -55,6 +55,8 @@ final class CombineStages {
         return;
       }
     }
-    chain.orphans.addCombinedRecords(buffer);
+    if (!buffer.stageName().endsWith(CombineOperator.ORIGINS_SUFFIX)) {
+      chain.orphans.addCombinedRecords(buffer);
+    }
   }
 }

@@ -40,6 +40,7 @@ sealed class KeyedOperator extends Operator implements KeyedContext<Object, Obje
   private final StageState state;
   private final StageTimers timers;
   private final TimerPositions timerPositions;
+  private final TimerOrigins timerOrigins;
 
   /** Null until the stage has called {@link #setProcessingTimeTimer}. */
   private @Nullable StageTimers processingTimeTimers;
@@ -70,6 +71,7 @@ sealed class KeyedOperator extends Operator implements KeyedContext<Object, Obje
       chain.upgrade.addTimers(stage.name(), timers);
     }
     timerPositions = new TimerPositions(chain, stage);
+    timerOrigins = new TimerOrigins(chain.state, stage.name(), keys);
     firingTimers = timers;
     if (WakeupQueue.hasTables(chain.state, stage.name() + PROCESSING_TIME_SUFFIX)) {
       openProcessingTimeTimers();
@@ -235,6 +237,7 @@ sealed class KeyedOperator extends Operator implements KeyedContext<Object, Obje
 
   @Override
   public void setTimer(long timeMs) {
+    storeTimerOrigin(timeMs, /* isProcessingTime= */ false);
     if (chain.follows(ReplayRules.ONE_TIMER_PER_ADVANCE)) {
       timers.add(timeMs, getPassedTimeMs(timeMs));
     } else if (mustDeferTimer(timeMs)) {
@@ -250,10 +253,12 @@ sealed class KeyedOperator extends Operator implements KeyedContext<Object, Obje
   @Override
   public void deleteTimer(long timeMs) {
     timers.remove(timeMs);
+    timerOrigins.removeOrigin(timeMs, /* isProcessingTime= */ false);
   }
 
   @Override
   public void setProcessingTimeTimer(long timeMs) {
+    storeTimerOrigin(timeMs, /* isProcessingTime= */ true);
     StageTimers target = openProcessingTimeTimers();
     // Timers of both kinds could otherwise set each other without end.
     if (isFiringTimers()
@@ -272,6 +277,19 @@ sealed class KeyedOperator extends Operator implements KeyedContext<Object, Obje
   public void deleteProcessingTimeTimer(long timeMs) {
     if (processingTimeTimers != null) {
       processingTimeTimers.remove(timeMs);
+      timerOrigins.removeOrigin(timeMs, /* isProcessingTime= */ true);
+    }
+  }
+
+  /**
+   * A record in flight sets its timer for another time in a restored cluster, so that time does not
+   * count. A timer's successor needs it, or a periodic one would repeat the old cluster's keys.
+   */
+  private void storeTimerOrigin(long timeMs, boolean isProcessingTime) {
+    if (storesOrigins()) {
+      RecordOrigin origin = deriveStoredOrigin();
+      timerOrigins.addOrigin(
+          timeMs, isProcessingTime, isFiringTimers() ? origin.deriveChild(timeMs) : origin);
     }
   }
 
@@ -419,6 +437,7 @@ sealed class KeyedOperator extends Operator implements KeyedContext<Object, Obje
     // The complement separates the positions of both kinds.
     beginCall(
         nextWakeupIndex, timerPositions.getPosition(getKey(), isProcessingTime ? ~timeMs : timeMs));
+    setCallOrigin(timerOrigins.takeOrigin(timeMs, isProcessingTime));
     try {
       chain.checkCall(this);
       if (getKey() instanceof UnreadableKey key) {
@@ -442,6 +461,7 @@ sealed class KeyedOperator extends Operator implements KeyedContext<Object, Obje
       abortCall();
       keys.select(nextWakeupIndex);
       firingTimers.remove(timeMs);
+      timerOrigins.removeOrigin(timeMs, isProcessingTime);
       if (function instanceof Stage.WindowProvider windows
           && !isProcessingTime
           && !(getKey() instanceof UnreadableKey)) {

@@ -6,6 +6,7 @@ import dev.ebb.api.Message;
 import dev.ebb.api.OutputTag;
 import dev.ebb.api.Stage;
 import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.cluster.control.Counters;
 import dev.ebb.runtime.graph.Edge;
 import dev.ebb.runtime.keyed.BatchKeys;
@@ -49,6 +50,7 @@ abstract class Operator implements Context<Object>, CallSite {
   private int keyIndex = BatchKeys.NO_KEY;
   private long callPosition;
   private @Nullable RecordOrigin callOrigin;
+  private int storedOriginCount;
   private int callOutputCount;
   private long callNumber;
   private long failureCount;
@@ -284,7 +286,32 @@ abstract class Operator implements Context<Object>, CallSite {
   final void setCallOrigin(@Nullable RecordOrigin origin) {
     if (emitsOrigins) {
       callOrigin = origin;
+      storedOriginCount = 0;
     }
+  }
+
+  /** Returns whether what the current call leaves for a later one needs the call's origin. */
+  final boolean storesOrigins() {
+    return emitsOrigins
+        && !chain.isSpeculative
+        && !chain.follows(ReplayRules.HANDOFFS_WITHOUT_ORIGIN);
+  }
+
+  /** Returns the origin of the next timer or merged input. One call's outputs count up from 0. */
+  final RecordOrigin deriveStoredOrigin() {
+    RecordOrigin parent =
+        callOrigin != null
+            ? callOrigin
+            : RecordOrigin.ofBlock(
+                    chain.task.chain(), chain.task.shard(), chain.blockNumber, chain.timeMs)
+                .deriveChild(getSiteId())
+                .deriveChild(callNumber)
+                // A resharding can shift the numbers of a block's calls.
+                .deriveChild(
+                    keyIndex == BatchKeys.NO_KEY
+                        ? 0
+                        : chain.hashKey(chain.getKeys().get(keyIndex)));
+    return parent.deriveChild(- ++storedOriginCount);
   }
 
   /** Distinguishes the copies of a record that reach the stage on several inputs. */
@@ -434,11 +461,12 @@ abstract class Operator implements Context<Object>, CallSite {
   }
 
   /**
-   * A restored cluster can give a keyed stage its inputs in another order. If the stage then emits
-   * another record, a service must not take that for a repeat.
+   * A restored cluster can give a keyed or combining stage its inputs in another order. If the
+   * stage then emits another record, a service must not take that for a repeat.
    */
   private void setOutputOrigin(OutputPort port, Object record, RecordOrigin origin) {
-    if (stage.operation() instanceof Stage.KeyedProcess) {
+    if (stage.operation() instanceof Stage.KeyedProcess
+        || stage.operation() instanceof Stage.Combine) {
       port.encodeNormalized(record).map(origin::deriveFromContent).ifPresent(port::setLastOrigin);
     } else {
       port.setLastOrigin(origin);

@@ -7,7 +7,7 @@ import java.util.BitSet;
 
 /**
  * The paths on which records keep their {@link RecordOrigin}: those that lead to an asynchronous
- * stage. A combining stage ends one, since it emits no single input's successor.
+ * stage.
  */
 final class OriginPaths {
   private final BitSet readingStages = new BitSet();
@@ -15,8 +15,7 @@ final class OriginPaths {
 
   OriginPaths(StageGraph graph) {
     for (Stage stage : graph.getStages().reversed()) {
-      if (stage.operation() instanceof Stage.AsyncMap
-          || (emitsOrigins(stage) && !(stage.operation() instanceof Stage.Combine))) {
+      if (stage.operation() instanceof Stage.AsyncMap || emitsOrigins(stage)) {
         readingStages.set(stage.index());
         stage.inputs().forEach(input -> emittingStages.set(input.upstreamIndex()));
       }

@@ -1,5 +1,6 @@
 package dev.ebb.runtime.operator;
 
+import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -43,6 +44,15 @@ record RecordOrigin(long high, long low) {
     var checksum = new CRC32C();
     checksum.update(encoding.getArray(), 0, encoding.getSize());
     return deriveChild(checksum.getValue());
+  }
+
+  /** Returns the origin of a set of records, which does not depend on their order. */
+  RecordOrigin mergeWith(RecordOrigin other) {
+    return new RecordOrigin(high + other.high, low + other.low);
+  }
+
+  Bytes toBytes() {
+    return Bytes.wrap(toByteArray());
   }
 
   String formatHex() {

@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ebb.api.Format;
 import dev.ebb.api.KeyType;
+import dev.ebb.api.KeyedContext;
+import dev.ebb.api.KeyedProcessFunction;
 import dev.ebb.api.KeyedStream;
+import dev.ebb.api.Pipeline;
 import dev.ebb.api.Stream;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.compat.ReplayRules;
@@ -14,13 +17,42 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two runs stand for a cluster and its restored copy, which admit the same handoffs otherwise. */
 class IdempotencyKeyTest {
   private static final ValueState.Descriptor<String> LAST_WORD =
       new ValueState.Descriptor<>("last", Codecs.STRING, "");
+
+  /** Emits the same record when each input's timer fires. */
+  private record Delay(long delayMs, boolean isProcessingTime, boolean repeats)
+      implements KeyedProcessFunction<Integer, String, String> {
+    @Override
+    public void process(String word, KeyedContext<Integer, String> context) {
+      if (isProcessingTime) {
+        context.setProcessingTimeTimer(context.getTimeMs() + delayMs);
+      } else {
+        context.setTimer(context.getTimeMs() + delayMs);
+      }
+    }
+
+    @Override
+    public void onTimer(long timeMs, KeyedContext<Integer, String> context) {
+      context.emit("fired");
+      if (repeats) {
+        process("", context);
+      }
+    }
+
+    @Override
+    public void onProcessingTimeTimer(long timeMs, KeyedContext<Integer, String> context) {
+      onTimer(timeMs, context);
+    }
+  }
 
   @Test
   void givesEqualRecordsAndTheirCopiesDistinctKeysInAnyOrder() throws Exception {
@@ -37,10 +69,10 @@ class IdempotencyKeyTest {
           return copies.union(copies);
         };
 
-    List<String> calls = listCalls(copier, Revision.V5, /* isReordered= */ false, "a", "a", "b");
+    List<String> calls = listCalls(copier, Revision.V5, /* isRestored= */ false, "a", "a", "b");
 
     assertThat(calls).hasSize(12).doesNotHaveDuplicates();
-    assertThat(listCalls(copier, Revision.V5, /* isReordered= */ true, "a", "a", "b"))
+    assertThat(listCalls(copier, Revision.V5, /* isRestored= */ true, "a", "a", "b"))
         .hasSameElementsAs(calls);
   }
 
@@ -56,10 +88,60 @@ class IdempotencyKeyTest {
                 },
                 Codecs.STRING);
 
-    var calls = new ArrayList<>(listCalls(joiner, Revision.V5, /* isReordered= */ false, "a", "b"));
-    calls.addAll(listCalls(joiner, Revision.V5, /* isReordered= */ true, "a", "b"));
+    var calls = new ArrayList<>(listCalls(joiner, Revision.V5, /* isRestored= */ false, "a", "b"));
+    calls.addAll(listCalls(joiner, Revision.V5, /* isRestored= */ true, "a", "b"));
 
     assertThat(calls).map(call -> call.split(" ")[1]).hasSize(4).doesNotHaveDuplicates();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void keepsKeysOfTimersThatFireLater(boolean isProcessingTime) throws Exception {
+    var delay = new Delay(/* delayMs= */ 10, isProcessingTime, /* repeats= */ false);
+
+    assertStableKeys(words -> words.process("delay", delay, Codecs.STRING), 3, "a", "b", "c");
+  }
+
+  @Test
+  void givesEachFiringOfOneTimeItsOwnKey() throws Exception {
+    KeyedProcessFunction<Integer, String, String> function =
+        new KeyedProcessFunction<>() {
+          @Override
+          public void process(String word, KeyedContext<Integer, String> context) {
+            context.setTimer(0);
+          }
+
+          @Override
+          public void onTimer(long timeMs, KeyedContext<Integer, String> context) {
+            context.emit("fired");
+          }
+        };
+
+    assertStableKeys(words -> words.process("fire", function, Codecs.STRING), 2, "a", "a");
+  }
+
+  @Test
+  void givesAnotherKeyToPeriodicTimerOfAnotherTime() throws Exception {
+    var delay = new Delay(/* delayMs= */ 10, /* isProcessingTime= */ false, /* repeats= */ true);
+    Function<KeyedStream<Integer, String>, Stream<String>> stages =
+        words -> words.process("repeat", delay, Codecs.STRING);
+
+    List<String> calls = listCalls(stages, Revision.V5, /* isRestored= */ false, "a");
+
+    assertThat(calls).hasSizeGreaterThan(1).doesNotHaveDuplicates();
+    assertThat(listCalls(stages, Revision.V5, /* isRestored= */ true, "a"))
+        .filteredOn(calls::contains)
+        .containsExactly(calls.getFirst());
+  }
+
+  @Test
+  void keepsKeysOfCombinedRecords() throws Exception {
+    assertStableKeys(
+        words -> words.combine("merge", word -> word, (first, _) -> first, Duration.ofMillis(100)),
+        2,
+        "a",
+        "b",
+        "a");
   }
 
   @Test
@@ -69,24 +151,34 @@ class IdempotencyKeyTest {
             listCalls(
                 words -> words.filter("pass", _ -> true),
                 Revision.V4,
-                /* isReordered= */ false,
+                /* isRestored= */ false,
                 "a"))
         .singleElement()
         .asString()
         .matches("a call-\\d+-0-\\d+-0");
   }
 
+  private static void assertStableKeys(
+      Function<KeyedStream<Integer, String>, Stream<String>> stages, int callCount, String... words)
+      throws Exception {
+    List<String> calls = listCalls(stages, Revision.V5, /* isRestored= */ false, words);
+
+    assertThat(calls).map(call -> call.split(" ")[1]).hasSize(callCount).doesNotHaveDuplicates();
+    assertThat(listCalls(stages, Revision.V5, /* isRestored= */ true, words))
+        .hasSameElementsAs(calls);
+  }
+
   /** Returns each call's record and idempotency key. */
   private static List<String> listCalls(
       Function<KeyedStream<Integer, String>, Stream<String>> stages,
       Revision revision,
-      boolean isReordered,
+      boolean isRestored,
       String... words)
       throws Exception {
     var calls = new ArrayList<String>();
     var tasks = new VersionedTasks(1);
     tasks.revision = revision;
-    tasks.deployVersion(
+    Consumer<Pipeline> definition =
         pipeline ->
             stages
                 .apply(SingleTask.readWords(pipeline).startNewChain().keyBy(_ -> 0, KeyType.INT))
@@ -100,10 +192,17 @@ class IdempotencyKeyTest {
                     Duration.ofHours(1),
                     100,
                     Codecs.STRING)
-                .sinkTo("out", Format.TEXT::toMessage));
+                .sinkTo("out", Format.TEXT::toMessage);
+    tasks.deployVersion(definition);
     tasks.sendTexts(0, words);
-    if (isReordered) {
+    if (isRestored) {
       tasks.handoffs.add(tasks.handoffs.remove());
+      tasks.timeMs += 500;
+    }
+    for (int round = 0; round < 3; round++) {
+      tasks.deliverHandoffs();
+      tasks.deployVersion(definition); // Only the stored state reaches the next executors.
+      tasks.timeMs += 1000;
     }
     tasks.deliverHandoffs();
     for (ChainExecutor executor : tasks.executors.values()) {
