@@ -9,6 +9,7 @@ import dev.ebb.cluster.catalog.Connector;
 import dev.ebb.cluster.catalog.ConnectorChange;
 import dev.ebb.cluster.catalog.Generation;
 import dev.ebb.cluster.catalog.GroupRecord;
+import dev.ebb.cluster.catalog.RestoredPosition;
 import dev.ebb.cluster.catalog.SinkGroups;
 import dev.ebb.cluster.catalog.TopicSettings;
 import dev.ebb.cluster.metadata.ClusterDescription;
@@ -89,19 +90,12 @@ final class RestoredCatalog {
   }
 
   /** A sink must not skip records unnoticed, and its restored offsets are past the deleted ones. */
-  private List<CommittedOffset> markLoss(GroupRecord group, List<CommittedOffset> restored) {
-    if (!SinkGroups.isSinkGroup(group.id()) || !hasDeletedUnreadRecords(group)) {
+  private List<CommittedOffset> addSinkPosition(GroupRecord group, List<CommittedOffset> restored) {
+    if (!SinkGroups.isSinkGroup(group.id())) {
       return restored;
     }
-    return restored.stream()
-        .map(
-            each ->
-                new CommittedOffset(
-                    each.topic(),
-                    each.partition(),
-                    each.offset(),
-                    each.metadata().replace(SinkGroups.LOSS_MARKER, "") + SinkGroups.LOSS_MARKER))
-        .toList();
+    var position = RestoredPosition.decode(group);
+    return (hasDeletedUnreadRecords(group) ? position.withLoss() : position).encode(restored);
   }
 
   private boolean hasDeletedUnreadRecords(GroupRecord group) {
@@ -111,13 +105,11 @@ final class RestoredCatalog {
         .forEach(each -> offsets.put(new Partition(each.topic(), each.partition()), each.offset()));
     Set<String> topics =
         offsets.keySet().stream().map(Partition::topic).collect(Collectors.toSet());
-    return group.offsets().stream()
-            .anyMatch(each -> each.metadata().endsWith(SinkGroups.LOSS_MARKER))
-        || startOffsets.entrySet().stream()
-            .anyMatch(
-                start ->
-                    topics.contains(start.getKey().topic)
-                        && start.getValue() > offsets.getOrDefault(start.getKey(), 0L));
+    return startOffsets.entrySet().stream()
+        .anyMatch(
+            start ->
+                topics.contains(start.getKey().topic)
+                    && start.getValue() > offsets.getOrDefault(start.getKey(), 0L));
   }
 
   /** Returns the changes that create the catalog, with {@code offsetsByGroup} as its offsets. */
@@ -144,7 +136,7 @@ final class RestoredCatalog {
       long revision = GroupRecord.ABSENT_REVISION;
       var generation = new Generation(0, group.generation().protocolType(), "", List.of());
       for (List<CommittedOffset> offsets :
-          markLoss(group, offsetsByGroup.getOrDefault(group.id(), List.of())).stream()
+          addSinkPosition(group, offsetsByGroup.getOrDefault(group.id(), List.of())).stream()
               .gather(Gatherers.windowFixed(OFFSETS_PER_CHANGE))
               .toList()) {
         changes.add(

@@ -23,9 +23,10 @@ class RestoredCatalogTest {
 
   @ParameterizedTest
   @CsvSource({
-    "ebb-sink:a:out:b, 10, 10, 10 lost",
+    "ebb-sink:a:out:b, 10, 10, 10 0=10 lost",
     "ebb-sink:a:out:b, 20, 20, 20",
     "ebb-sink:predecessor:out:b, 20, 10 lost, 10 lost",
+    "ebb-sink:predecessor:out:b, 20, 10 0=4 1=6, 10 0=4 1=6",
     "other, 10, text, text"
   })
   void marksOnlyASinkThatSkipsDeletedRecords(

@@ -15,16 +15,12 @@ import java.util.regex.Pattern;
  * predecessors, whose offsets tell its own sink where to resume.
  *
  * <p>A target holds a sink's true position, in offsets that a restore may renumber. So the restore
- * stores the identity of each group's old offsets as the metadata of the new ones.
+ * stores a {@link RestoredPosition} as the metadata of each group's new offsets.
  */
 public final class SinkGroups {
-  /** Ends the metadata of restored offsets if retention had deleted records after them. */
-  public static final String LOSS_MARKER = " lost";
-
   private static final String PREFIX = "ebb-sink:";
   private static final String PENDING_PREFIX = "pending-";
   private static final Pattern PENDING_METADATA = Pattern.compile("pending=(\\d{1,18})");
-  private static final Pattern COMMITTED_IDENTITY = Pattern.compile("\\d{1,19}");
 
   private SinkGroups() {}
 
@@ -73,20 +69,9 @@ public final class SinkGroups {
     return groupId.replaceFirst("^" + PREFIX, PREFIX + PENDING_PREFIX);
   }
 
-  /**
-   * Identifies committed offsets after a restore has renumbered them. Their sum suffices, since
-   * none exceeds the true position.
-   */
+  /** Identifies committed offsets after a restore has renumbered them. */
   public static String identifyCommittedOffsets(Map<Integer, Long> offsetsByPartition) {
     return Long.toString(offsetsByPartition.values().stream().mapToLong(Long::longValue).sum());
-  }
-
-  /** Returns whether a target lacks records that {@code restored} had passed before the restore. */
-  public static boolean isBeforeRestoredGroup(
-      Map<Integer, Long> offsetsByPartition, GroupRecord restored) {
-    String identity = restored.offsets().getFirst().metadata().replace(LOSS_MARKER, "");
-    return COMMITTED_IDENTITY.matcher(identity).matches()
-        && Long.parseLong(identifyCommittedOffsets(offsetsByPartition)) < Long.parseLong(identity);
   }
 
   /** Like {@link #identifyCommittedOffsets}, for offsets that may exceed the true position. */

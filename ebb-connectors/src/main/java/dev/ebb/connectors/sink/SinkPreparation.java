@@ -8,6 +8,7 @@ import dev.ebb.cluster.catalog.CommittedOffset;
 import dev.ebb.cluster.catalog.ConnectorChange;
 import dev.ebb.cluster.catalog.ConnectorDefinition;
 import dev.ebb.cluster.catalog.GroupRecord;
+import dev.ebb.cluster.catalog.RestoredPosition;
 import dev.ebb.cluster.catalog.SinkCursor;
 import dev.ebb.cluster.catalog.SinkGroups;
 import dev.ebb.connectors.common.ConnectorException;
@@ -146,24 +147,24 @@ record SinkPreparation(SinkServices services, Supplier<List<Long>> oldestOffsets
       TransactionalSink sink, GroupRecord committed, Position position)
       throws InterruptedException {
     GroupRecord pending = readGroup(SinkGroups.getPendingGroupId(committed.id()));
-    if (hasIdentity(pending, SinkGroups.identifyPendingOffsets(position.offsets()))) {
+    if (RestoredPosition.decode(pending)
+        .identity()
+        .equals(SinkGroups.identifyPendingOffsets(position.offsets()))) {
       return checkLoss(pending);
     }
-    Map<Integer, Long> restoredOffsets = SinkCursor.getOffsets(SinkCursor.decodeAll(committed));
-    boolean isRenumbered =
-        !hasIdentity(committed, SinkGroups.identifyCommittedOffsets(restoredOffsets));
-    if (isRenumbered) {
-      if (hasIdentity(committed, SinkGroups.identifyCommittedOffsets(position.offsets()))) {
-        return checkLoss(committed);
-      }
-      boolean isBehind = SinkGroups.isBeforeRestoredGroup(position.offsets(), committed);
+    var atBackup = RestoredPosition.decode(committed);
+    if (atBackup.isRenumbered(committed.offsets())) {
+      boolean isBehind = atBackup.mayLackRecords(position.offsets());
       if (isBehind && !services.allowsDuplicates()) {
         throw TargetOffsets.createLossFailure("the offsets that the sink had at the backup");
       }
-      requireDuplicatesAllowed(committed.id());
+      if (!atBackup.hasIdentityOf(position.offsets())) {
+        requireDuplicatesAllowed(committed.id());
+      }
       Map<Integer, Long> offsets = checkLoss(committed);
       return isBehind ? listOldestOffsets() : offsets;
     }
+    Map<Integer, Long> restoredOffsets = SinkCursor.getOffsets(SinkCursor.decodeAll(committed));
     var offsets = new HashMap<Integer, Long>();
     TargetOffsets.chooseOffsets(sink, position, checkLoss(committed), services.allowsDuplicates())
         .forEach(
@@ -178,8 +179,7 @@ record SinkPreparation(SinkServices services, Supplier<List<Long>> oldestOffsets
   }
 
   private Map<Integer, Long> checkLoss(GroupRecord restored) {
-    if (restored.offsets().stream()
-            .anyMatch(each -> each.metadata().endsWith(SinkGroups.LOSS_MARKER))
+    if (RestoredPosition.decode(restored).hasLoss()
         && !services.getDefinition().options().allowsLoss()) {
       throw ConnectorException.createFailure(
           "before the backup, retention deleted records after the offsets of the sink %s; --allow-loss skips them"
@@ -187,12 +187,6 @@ record SinkPreparation(SinkServices services, Supplier<List<Long>> oldestOffsets
     }
     return restored.offsets().stream()
         .collect(Collectors.toMap(CommittedOffset::partition, CommittedOffset::offset));
-  }
-
-  private static boolean hasIdentity(GroupRecord group, String identity) {
-    return !group.offsets().isEmpty()
-        && group.offsets().stream()
-            .allMatch(each -> each.metadata().replace(SinkGroups.LOSS_MARKER, "").equals(identity));
   }
 
   private void requireDuplicatesAllowed(String sinkId) {

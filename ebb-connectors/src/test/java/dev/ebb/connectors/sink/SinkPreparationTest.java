@@ -73,7 +73,7 @@ class SinkPreparationTest {
 
   @Test
   void refusesToRepeatWhatWasCopiedAfterTheBackup() {
-    restoreOriginal("99");
+    restoreOriginal("99 0=99");
 
     assertThatThrownBy(() -> prepareOffset(false, false))
         .hasMessageContaining("--allow-duplicates");
@@ -81,7 +81,7 @@ class SinkPreparationTest {
 
   @Test
   void skipsDeletedRecordsOnlyIfAllowed() throws Exception {
-    restoreOriginal("100" + SinkGroups.LOSS_MARKER);
+    restoreOriginal("100 lost");
 
     assertThatThrownBy(() -> prepareOffset(true, false)).hasMessageContaining("--allow-loss");
     assertThat(prepareOffset(false, true)).isEqualTo(5100);
@@ -168,6 +168,28 @@ class SinkPreparationTest {
     assertThatThrownBy(() -> prepareOffset(false, false))
         .hasMessageContaining("--allow-duplicates");
     assertThat(prepareOffset(true, false)).isEqualTo(OLDEST_OFFSET);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100 0=60 1=40, 59, 41", "100 0=60 1=40, 59, 90", "100, 59, 90"})
+  void startsAtTheOldestRecordIfOneRenumberedPartitionMayBeBehind(
+      String metadata, long firstOffset, long secondOffset) throws Exception {
+    addGroup(ORIGINAL_GROUP, 5100, metadata);
+    target.positions.put("original", new Position(Map.of(0, firstOffset, 1, secondOffset), true));
+
+    assertThatThrownBy(() -> prepareOffset(false, false))
+        .hasMessageContaining("--allow-duplicates");
+    assertThat(prepareOffset(true, false)).isEqualTo(OLDEST_OFFSET);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"40, false", "90, true"})
+  void resumesAtRenumberedOffsetsIfNoPartitionIsBehind(long secondOffset, boolean allowsDuplicates)
+      throws Exception {
+    addGroup(ORIGINAL_GROUP, 5100, "100 0=60 1=40");
+    target.positions.put("original", new Position(Map.of(0, 60L, 1, secondOffset), true));
+
+    assertThat(prepareOffset(allowsDuplicates, false)).isEqualTo(5100);
   }
 
   @ParameterizedTest
