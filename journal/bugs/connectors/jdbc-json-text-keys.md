@@ -11,4 +11,21 @@ No rule on the key alone would do: `{"sku": "A-1"}` must delete the row `A-1` in
 
 **Test.** `JdbcSinkIT.deletesTheRowThatHasAWholeJsonKey`.
 
-**Limit.** In a table that mixes both kinds of key, a tombstone for the absent row `{"id": 1}` deletes the row `1`. Nothing tells it from a tombstone for that row.
+## A tombstone for an absent row
+
+In a table that mixes both kinds of key, a tombstone for the absent row `{"id": 1}`, such as a repeated one, still deleted the row `1`.
+
+**Fix.** Such a deletion is rejected as ambiguous if the table has a JSON text as a key, or if the sink has ever deleted one. The former is a look at the key's two neighbors in the index, and the latter a row in `ebb_sink_offsets`.
+
+| Rejected | Reason |
+| --- | --- |
+| Search the table for a JSON text | A pattern needs a scan under most collations, for each tombstone of a table that has none. |
+| Only the neighbors | The repeat of the tombstone that has deleted the last JSON text passes. |
+| Learn the form of the keys from the upserts | They may have no key, or another form than the tombstones. |
+| Ignore the tombstone | It is silently wrong if the record was for the row `1`. |
+
+**Cost.** Three more index lookups when a tombstone's fields delete a row with a text key.
+
+**Test.** `JdbcSinkIT.rejectsATombstoneThatMayBeForAnAbsentJsonKey`.
+
+A table that has never had a JSON text as a key shows no second meaning, so the fields count there.

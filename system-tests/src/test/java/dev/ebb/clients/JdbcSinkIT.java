@@ -2,6 +2,7 @@ package dev.ebb.clients;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -25,6 +26,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executors;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -287,6 +289,22 @@ class JdbcSinkIT {
     assertThat(database.executeSql("SELECT depot FROM other")).containsExactly("1");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"text", "text COLLATE \"en-x-icu\"", "jsonb"})
+  void rejectsATombstoneThatMayBeForAnAbsentJsonKey(String type) throws Exception {
+    openTable("id " + type + " PRIMARY KEY, depot int");
+    database.executeSql("INSERT INTO other VALUES ('1', 1), ('2', 2), ('{\"id\": 1}', 3)");
+
+    assertThatThrownBy(() -> writeDeletion("{\"id\": 2}")).hasMessageContaining("ambiguous");
+    writeDeletion("{\"id\": 1}");
+    assertThatThrownBy(() -> writeDeletion("{\"id\": 1}"))
+        .isInstanceOf(RejectedRecordException.class)
+        .hasMessageContaining("ambiguous");
+    writeDeletion("{\"id\": 3}");
+
+    assertThat(database.executeSql("SELECT depot FROM other")).containsExactly("1", "2");
+  }
+
   @Test
   void boundsItsPlansAndKeepsTheOrderOfRecordsWithDifferentFields() throws Exception {
     database.executeSql(
@@ -413,6 +431,40 @@ class JdbcSinkIT {
           .atMost(Program.TIMEOUT)
           .until(() -> database.executeSql("SELECT pid FROM pg_locks WHERE NOT granted").isEmpty());
     }
+  }
+
+  /** The server applies no timeout while it reads a statement. */
+  @ParameterizedTest
+  @ValueSource(strings = {"ebb.changes", "UPDATE ebb_sink_offsets", "variable_conflict"})
+  void endsTheTransactionOfAWriterThatIsPausedWithinAStatement(String statementText)
+      throws Exception {
+    properties.put("socketTimeout", "2");
+    openTable("id int");
+    writeValues("{\"id\": 1}");
+    properties.put("socketFactory", PausingSocketFactory.class.getName());
+    properties.put("socketFactoryArg", statementText);
+    SinkWriter paused = createSink("other").openWriter("paused");
+    var batch = new SinkBatch(0, 1, 2, List.of(new Message(null, Bytes.encodeUtf8("{\"id\": 2}"))));
+    try (var threads = Executors.newCachedThreadPool()) {
+      threads.submit(() -> catchThrowable(() -> paused.writeBatches(List.of(batch))));
+      PausingSocketFactory.PAUSES.acquire();
+      try {
+        threads.submit(() -> database.executeSql("ALTER TABLE other ADD added int"));
+        await()
+            .atMost(Program.TIMEOUT)
+            .until(
+                () -> !database.executeSql("SELECT pid FROM pg_locks WHERE NOT granted").isEmpty());
+
+        await()
+            .atMost(Program.TIMEOUT)
+            .until(() -> catchThrowable(() -> writeValues("{\"id\": 3, \"added\": 4}")) == null);
+      } finally {
+        PausingSocketFactory.RESUMPTIONS.release();
+      }
+    }
+
+    assertThat(database.executeSql("SELECT * FROM other ORDER BY 1"))
+        .containsExactly("1 null", "3 4");
   }
 
   /** Two workers' connections share one backend, and repeat their statements in another order. */

@@ -20,7 +20,9 @@ final class Database implements AutoCloseable {
    * The settings of each transaction:
    *
    * <ul>
-   *   <li>A paused worker must not keep its partitions' offsets locked.
+   *   <li>A paused worker must not keep its partitions' offsets locked. See also {@link
+   *       #END_STALLED}, for which the advisory lock marks the transaction.
+   *   <li>A wait for such a lock must end, since only a new connection ends its holder.
    *   <li>A statement must end before the driver's timeout, which leaves the backend running.
    *   <li>A plan that was made while the table was small would scan it for each record.
    *   <li>That setting gives a trigger's unavoidable scan a cost at which it would be compiled.
@@ -30,6 +32,8 @@ final class Database implements AutoCloseable {
   private static final String CONFIGURE =
       """
       SELECT set_config('idle_in_transaction_session_timeout', '10s', true),
+        pg_advisory_xact_lock_shared(6644322, 1),
+        set_config('lock_timeout', '12s', true),
         set_config('statement_timeout', ?, true),
         set_config('enable_seqscan', 'off', true),
         set_config('jit', 'off', true),
@@ -37,6 +41,22 @@ final class Database implements AutoCloseable {
           replace(current_setting('synchronous_commit'), 'off', 'on'), true),
         set_config('TimeZone', ?, true)
       """;
+
+  /**
+   * The server applies no timeout while it waits for the rest of a statement. A transaction that
+   * has locked no row may be sending its records, and so has the whole statement timeout.
+   */
+  private static final String END_STALLED =
+      """
+      SELECT pg_terminate_backend(pid) FROM pg_stat_activity
+      WHERE pid IN (SELECT pid FROM pg_locks
+          WHERE locktype = 'advisory' AND classid = 6644322 AND objid = 1 AND objsubid = 2)
+        AND usename = session_user AND state = 'active' AND wait_event = 'ClientRead'
+        AND now() - state_change > interval '1 ms'
+          * least(nullif(?, 0), CASE WHEN backend_xid IS NOT NULL THEN 10000 END)
+      """;
+
+  private static final String INSUFFICIENT_PRIVILEGE = "42501";
 
   private static final String SELECT_SERVER_ZONE =
       """
@@ -98,6 +118,7 @@ final class Database implements AutoCloseable {
   private Session openSession() throws SQLException {
     Connection connection = driver.connect(url, properties);
     try {
+      endStalledTransactions(connection);
       String timeZone = readTimeZone(connection);
       connection.setAutoCommit(false);
       return new Session(connection, timeZone);
@@ -105,6 +126,22 @@ final class Database implements AutoCloseable {
       connection.close();
       throw e;
     }
+  }
+
+  private static void endStalledTransactions(Connection connection) throws SQLException {
+    try (PreparedStatement end = connection.prepareStatement(END_STALLED)) {
+      end.setLong(1, getStatementTimeoutMs(connection));
+      end.execute();
+    } catch (SQLException e) {
+      // A server may hide its activity, and the sink then waits for the stalled worker.
+      if (!INSUFFICIENT_PRIVILEGE.equals(e.getSQLState())) {
+        throw e;
+      }
+    }
+  }
+
+  private static long getStatementTimeoutMs(Connection connection) throws SQLException {
+    return (long) (STATEMENT_SHARE_OF_TIMEOUT * connection.getNetworkTimeout());
   }
 
   /**
@@ -133,9 +170,8 @@ final class Database implements AutoCloseable {
   }
 
   private static void configureTransaction(Session session) throws SQLException {
-    long timeoutMs = (long) (STATEMENT_SHARE_OF_TIMEOUT * session.connection.getNetworkTimeout());
     try (PreparedStatement configure = session.connection.prepareStatement(CONFIGURE)) {
-      configure.setString(1, Long.toString(timeoutMs));
+      configure.setString(1, Long.toString(getStatementTimeoutMs(session.connection)));
       configure.setString(2, session.timeZone);
       configure.execute();
     }

@@ -54,6 +54,24 @@ record OffsetTable(SinkContext context) {
         AND partition = batch.index AND next_offset = stored_offset
       """;
 
+  /**
+   * Returns a statement which records that a table has had a JSON text as a key. No sink has an
+   * empty topic. {@code tableName} is an SQL expression.
+   */
+  static String formatJsonKeyMarking(String tableName) {
+    return """
+    INSERT INTO ebb_sink_offsets (topic, target, cluster_id, partition, next_offset)
+    VALUES ('', %s, 'json-keys', 0, 0) ON CONFLICT DO NOTHING
+    """
+        .formatted(tableName);
+  }
+
+  /** Returns the condition that {@link #formatJsonKeyMarking} makes true. */
+  static String formatJsonKeyCondition(String tableName) {
+    return "EXISTS (SELECT FROM ebb_sink_offsets WHERE topic = '' AND target = %s)"
+        .formatted(tableName);
+  }
+
   /** A user without the right to create tables can use one that exists. */
   static void createIfAbsent(Connection connection) throws SQLException {
     try (Statement statement = connection.createStatement()) {

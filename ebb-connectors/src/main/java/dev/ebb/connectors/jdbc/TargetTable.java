@@ -172,19 +172,40 @@ record TargetTable(String sqlName, List<Column> columns) {
             record, insert, shape.columns.stream().filter(column -> !column.isKey).toList());
   }
 
-  /** The key's fields count only if no row has its whole text, which only the server knows. */
+  /**
+   * The key's fields count only if no row has its whole text, which only the server knows. If the
+   * table has such texts, or the sink has deleted one, the key may also be that of an absent row.
+   * Any collation sorts those texts next to it, so that check reads two entries of the index.
+   */
   private String formatTextDeletion(List<Column> named, String argument) {
     Column keyColumn = listKeyColumns().getFirst();
-    String rows =
-        "FROM %s AS t WHERE t.%s = (%s->>0)::%s"
-            .formatted(sqlName, keyColumn.sqlName, argument, keyColumn.textType);
     String fieldDeletion =
         named.equals(List.of(keyColumn))
             ? formatStatement(
                 new Shape(/* isDeletion= */ true, /* hasKeyText= */ false, named), argument + "->1")
             : "RAISE 'the key must have exactly the field of the primary key'";
-    return "IF EXISTS (SELECT %1$s) THEN DELETE %1$s; ELSE %2$s; END IF"
-        .formatted(rows, fieldDeletion);
+    String typeName = "pg_typeof(NULL::%s)::text".formatted(sqlName);
+    return """
+    IF EXISTS (SELECT FROM %1$s AS t WHERE t.%2$s = %3$s) THEN
+      DELETE FROM %1$s AS t WHERE t.%2$s = %3$s;
+      %5$s;
+    ELSE
+      %4$s;
+      IF FOUND AND (%6$s OR EXISTS (SELECT FROM (
+          (SELECT t.%2$s FROM %1$s AS t WHERE t.%2$s < %3$s ORDER BY 1 DESC LIMIT 1) UNION ALL
+          (SELECT t.%2$s FROM %1$s AS t WHERE t.%2$s > %3$s ORDER BY 1 LIMIT 1)) AS neighbor (key)
+          WHERE neighbor.key::text COLLATE "C" ~ '^[[:space:]]*[{][[:space:]]*"')) THEN
+        RAISE 'the key is ambiguous: the table has had JSON texts as keys, and has no row with this one, but a row with its field; delete that row if the record is for it, or else skip the record';
+      END IF;
+    END IF
+    """
+        .formatted(
+            sqlName,
+            keyColumn.sqlName,
+            "(%s->>0)::%s".formatted(argument, keyColumn.textType),
+            fieldDeletion,
+            OffsetTable.formatJsonKeyMarking(typeName),
+            OffsetTable.formatJsonKeyCondition(typeName));
   }
 
   /**
