@@ -25,6 +25,7 @@ public final class SimulatedObjectStore implements ObjectStore {
   private boolean isAvailable = true;
   private boolean isFailingConditionalWrites;
   private final List<String> writtenNames = new ArrayList<>();
+  private long readBytes;
   private int stalledReadCount;
   private boolean losesResponses;
   private double uploadBytesPerSecond = Double.POSITIVE_INFINITY;
@@ -59,6 +60,11 @@ public final class SimulatedObjectStore implements ObjectStore {
   /** The next {@code count} calls of {@link #startRead} never complete. */
   public void stallReads(int count) {
     stalledReadCount = count;
+  }
+
+  /** Returns the total length of the ranges that {@link #read} has returned. */
+  public long getReadBytes() {
+    return readBytes;
   }
 
   /** Returns the name of each write so far. */
@@ -123,6 +129,7 @@ public final class SimulatedObjectStore implements ObjectStore {
           "read of %d bytes at position %d exceeds the size %d of %s"
               .formatted(target.remaining(), position, content.length, name));
     }
+    readBytes += target.remaining();
     target.put(content, (int) position, target.remaining());
   }
 

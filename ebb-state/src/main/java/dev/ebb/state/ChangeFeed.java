@@ -39,6 +39,12 @@ public interface ChangeFeed extends AutoCloseable {
   /** Returns an upper bound of the unread hot entries, which only speed up the next owner. */
   long getRemainingHotBytes();
 
+  /**
+   * While true, as before a move, the hot entries also include those that have become hot since the
+   * seed and are not in the committed working set. The standby would miss them after its promotion.
+   */
+  void setFollowingHotEntries(boolean isFollowing);
+
   /** Makes the store unwritable while {@link #getBacklogBytes} exceeds {@code byteCount}. */
   void limitBacklogBytes(long byteCount);
 

@@ -57,7 +57,10 @@ public interface StandbyStore extends AutoCloseable {
    */
   TaskStore getStore();
 
-  /** While true, as during a move, the store spills under memory pressure and is never evicted. */
+  /**
+   * While true, as during a move, the store spills under memory pressure and is never evicted. It
+   * also completes its working set with priority, including the entries that it has evicted.
+   */
   void setRequired(boolean isRequired);
 
   /**
@@ -72,7 +75,7 @@ public interface StandbyStore extends AutoCloseable {
   /** Runs {@code action} later on the loop, once {@link #isWritable} is true. */
   void whenWritable(Runnable action);
 
-  /** Returns whether the base's working set is being read. */
+  /** Returns whether the base's working set is being read, from an object store that answers. */
   boolean isLoadingWorkingSet();
 
   long getCachedBytes();

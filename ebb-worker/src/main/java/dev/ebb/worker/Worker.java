@@ -3,6 +3,7 @@ package dev.ebb.worker;
 import dev.ebb.cluster.Address;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.background.BackgroundScheduler;
+import dev.ebb.cluster.background.BackgroundScheduler.Foreground;
 import dev.ebb.cluster.control.BilledUsage;
 import dev.ebb.cluster.control.ControlMessage;
 import dev.ebb.cluster.control.ControlMessage.Problem;
@@ -126,6 +127,7 @@ public final class Worker implements AutoCloseable {
     readBarrier = new ReadBarrier(loop, groupCommit);
     ticker = new Ticker(loop, control::getTickSchedule, groupCommit, this::tick);
     table = new TaskTable(services, environment.checkpointInterval());
+    services.background().setForeground(this::getForeground);
     handoffs =
         new Handoffs(
             taskServices,
@@ -277,6 +279,13 @@ public final class Worker implements AutoCloseable {
         background,
         stateEngine,
         new CheckpointStore(loop, objectStore, control));
+  }
+
+  private Foreground getForeground() {
+    if (services.taskServices().scheduler().hasRunnableTasks()) {
+      return Foreground.RUNNABLE;
+    }
+    return table.isEmpty() ? Foreground.NO_TASKS : Foreground.IDLE;
   }
 
   private void checkConnectivity() {

@@ -14,7 +14,7 @@ public final class BackgroundJob {
   /** A slower transfer would exceed the timeouts of its connection. */
   private static final Duration MAX_TRANSFER_PAUSE = Duration.ofMillis(500);
 
-  private static final long NO_DEADLINE = Long.MAX_VALUE;
+  static final long NO_DEADLINE = Long.MAX_VALUE;
 
   private final EventLoop loop;
   private final BackgroundScheduler scheduler;

@@ -5,21 +5,25 @@ import dev.ebb.cluster.io.EventLoop;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.TreeSet;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Paces all work of a worker that no record waits for. A low thread priority is not enough: on a
  * small VM, most of a byte's cost falls on the kernel and the hypervisor.
  *
  * <p>A {@link BackgroundJob} submits short steps, each with an estimate of its CPU time. They start
- * in order of priority, at the rate of the budget: the share of a core that the worker leaves
- * unused, and at least {@link #RESERVED_SHARE}. A step whose deadline has passed starts regardless.
+ * in order of priority while no task is runnable, at the rate of the budget: the share of a core
+ * that the worker leaves unused. Beside runnable tasks they get only {@link #RESERVED_SHARE}. A
+ * step whose deadline has passed starts regardless, and so does every step on a worker without
+ * tasks.
  */
 public final class BackgroundScheduler implements AutoCloseable {
   /** The least budget, which the planner leaves free on every worker. */
   public static final double RESERVED_SHARE = 0.05;
 
   /** Background work fills a worker up to this load, beyond which records would queue. */
-  private static final double MAX_LOAD = 0.75;
+  private static final double MAX_LOAD = 0.7;
 
   /** From here on, the load no longer shows by how much the budget is too large. */
   private static final double SATURATED_LOAD = 0.95;
@@ -27,15 +31,31 @@ public final class BackgroundScheduler implements AutoCloseable {
   /** Overdue steps delay the others by at most this long after the last of them. */
   private static final long MAX_DEBT_NANOS = Duration.ofSeconds(1).toNanos();
 
+  private static final long IDLE_POLL_NANOS = Duration.ofMillis(2).toNanos();
+
+  /** What the worker's tasks need of its loop. */
+  public enum Foreground {
+    NO_TASKS,
+    IDLE,
+    RUNNABLE
+  }
+
   /** The kinds of background work, most important first. */
   public enum Priority {
     /** Bounds the replay after a failure, and holds the locks that migrations wait for. */
     CHECKPOINT,
     MIGRATION,
+    /** Spares a standby its misses, in case it is promoted. */
+    PREFETCH,
     WARM_UP,
     MERGE,
     /** Only saves later reads, such as a download. */
-    CACHING
+    CACHING;
+
+    /** Returns whether such work only prepares for tasks that the worker does not have yet. */
+    private boolean isOptional() {
+      return this == PREFETCH || this == WARM_UP;
+    }
   }
 
   private record Step(
@@ -49,9 +69,18 @@ public final class BackgroundScheduler implements AutoCloseable {
   private final TreeSet<Step> stepsByDeadline = new TreeSet<>(BY_DEADLINE);
   private final TreeSet<Step> stepsByPriority =
       new TreeSet<>(Comparator.comparing(Step::priority).thenComparing(BY_DEADLINE));
+  private final TransferQueue transfers;
+  private Supplier<Foreground> foreground = () -> Foreground.IDLE;
   private Cancellable timer = () -> {};
   private double budgetShare = MAX_LOAD;
   private long nextStartNanos;
+
+  /** The time of the next step at {@link #RESERVED_SHARE}. */
+  private long reservedStartNanos;
+
+  /** How long the steps of this interval have waited for runnable tasks. */
+  private long intervalWaitNanos;
+
   private long intervalStartNanos;
   private long intervalCostNanos;
   private long stepCount;
@@ -60,6 +89,16 @@ public final class BackgroundScheduler implements AutoCloseable {
   public BackgroundScheduler(EventLoop loop) {
     this.loop = loop;
     originNanos = loop.getNanoTime();
+    transfers = new TransferQueue(loop, this);
+  }
+
+  /** Sets what is asked before each step. */
+  public void setForeground(Supplier<Foreground> supplier) {
+    foreground = supplier;
+  }
+
+  public TransferQueue getTransfers() {
+    return transfers;
   }
 
   /** Returns a job without a deadline. It needs no closing. */
@@ -74,12 +113,16 @@ public final class BackgroundScheduler implements AutoCloseable {
    */
   public void setWorkerLoad(double load) {
     long nowNanos = getElapsedNanos();
-    double usedShare = (double) intervalCostNanos / Math.max(nowNanos - intervalStartNanos, 1);
+    long intervalNanos = Math.max(nowNanos - intervalStartNanos, 1);
+    double usedShare =
+        (double) intervalCostNanos
+            / Math.max(intervalNanos - intervalWaitNanos, intervalNanos / 2 + 1);
     // A half step converges even where steps cost thrice their estimates.
     double nextShare = load >= SATURATED_LOAD ? 0 : usedShare + (MAX_LOAD - load) / 2;
     budgetShare = Math.max(nextShare, RESERVED_SHARE);
     intervalStartNanos = nowNanos;
     intervalCostNanos = 0;
+    intervalWaitNanos = 0;
   }
 
   /** Returns whether the worker leaves more time unused than the reserved share. */
@@ -106,15 +149,50 @@ public final class BackgroundScheduler implements AutoCloseable {
     return () -> removeStep(step);
   }
 
+  /** Delays the next step. */
+  void addCost(long costNanos) {
+    if (foreground.get() != Foreground.NO_TASKS) {
+      nextStartNanos = postponeStart(nextStartNanos, costNanos / budgetShare);
+      reservedStartNanos = postponeStart(reservedStartNanos, costNanos / RESERVED_SHARE);
+      intervalCostNanos += costNanos;
+      restartTimer();
+    }
+  }
+
+  private long postponeStart(long startNanos, double delayNanos) {
+    long nowNanos = getElapsedNanos();
+    return Math.min(Math.max(startNanos, nowNanos) + (long) delayNanos, nowNanos + MAX_DEBT_NANOS);
+  }
+
   private void runNextStep() {
     long nowNanos = getElapsedNanos();
-    Step earliest = stepsByDeadline.getFirst();
-    Step step = earliest.deadlineNanos <= nowNanos ? earliest : stepsByPriority.getFirst();
-    long debtNanos = Math.max(nextStartNanos - nowNanos, 0) + (long) (step.costNanos / budgetShare);
-    nextStartNanos = nowNanos + Math.min(debtNanos, MAX_DEBT_NANOS);
-    intervalCostNanos += step.costNanos;
+    Step step = chooseStep(nowNanos);
+    if (step == null) {
+      nextStartNanos = nowNanos + IDLE_POLL_NANOS;
+      intervalWaitNanos += IDLE_POLL_NANOS;
+      restartTimer();
+      return;
+    }
+    reservedStartNanos = Math.min(reservedStartNanos, nowNanos);
+    addCost(step.costNanos);
     removeStep(step);
     step.action.run();
+  }
+
+  /** Returns null if all steps must wait for the runnable tasks. */
+  private @Nullable Step chooseStep(long nowNanos) {
+    if (stepsByDeadline.getFirst().deadlineNanos <= nowNanos) {
+      return stepsByDeadline.getFirst();
+    }
+    if (foreground.get() != Foreground.RUNNABLE) {
+      return stepsByPriority.getFirst();
+    }
+    return nowNanos < reservedStartNanos
+        ? null
+        : stepsByPriority.stream()
+            .filter(step -> !step.priority.isOptional())
+            .findFirst()
+            .orElse(null);
   }
 
   private void removeStep(Step step) {

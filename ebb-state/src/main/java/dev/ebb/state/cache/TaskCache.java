@@ -216,6 +216,10 @@ public final class TaskCache {
     }
   }
 
+  public int getStartedFlushCount() {
+    return startedFlushCount;
+  }
+
   /** Starts an export. */
   public HotEntryExport startExport() {
     export = new HotEntryExport(shared, pages.listPages(), index);

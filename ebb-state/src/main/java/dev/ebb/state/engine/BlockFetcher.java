@@ -3,6 +3,7 @@ package dev.ebb.state.engine;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.state.format.IndexPage;
 import dev.ebb.state.format.RunIndex;
+import dev.ebb.state.storage.RemoteReader.Purpose;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -301,7 +302,7 @@ final class BlockFetcher {
         .remoteReader()
         .read(
             run.createRequest(
-                extent.getRange(), /* isUrgent= */ true, runSet.peer, () -> !extent.isLocal()),
+                extent.getRange(), Purpose.BLOCKING, runSet.peer, () -> !extent.isLocal()),
             result -> finishFetch(fetch, result));
   }
 

@@ -1,15 +1,19 @@
 package dev.ebb.state.engine;
 
 import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.codec.Encoder;
 import dev.ebb.cluster.Address;
+import dev.ebb.cluster.background.TransferQueue.Urgency;
 import dev.ebb.state.RunFile;
 import dev.ebb.state.StandbyStore;
 import dev.ebb.state.StoredState;
 import dev.ebb.state.TaskStore;
+import dev.ebb.state.engine.WorkingSetFormat.PartListing;
 import dev.ebb.state.standby.DeltaStager;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -55,7 +59,8 @@ final class CachedStandby implements StandbyStore {
       MemoryManager memory,
       CachedTaskStore store,
       StoreLayers layers,
-      boolean awaitsSeed) {
+      boolean awaitsSeed,
+      Encoder knownEntries) {
     this.services = services;
     this.memory = memory;
     this.store = store;
@@ -65,7 +70,7 @@ final class CachedStandby implements StandbyStore {
     runs =
         new StandbyRuns(
             services, layers.runSet(), this::rebaseIfReady, failure -> evict(failure.toString()));
-    workingSet = new StandbyWorkingSet(services, layers, memory);
+    workingSet = new StandbyWorkingSet(services, layers, memory, knownEntries);
     if (awaitsSeed) {
       workingSet.refreshEntries();
     }
@@ -120,7 +125,8 @@ final class CachedStandby implements StandbyStore {
           "standby of " + layers.runSet() + " is " + phase + ", and at no confirmed cut");
     }
     phase = Phase.PROMOTING;
-    isRequired = true;
+    setRequired(true);
+    workingSet.setUrgency(peer == null ? Urgency.RECOVERY : Urgency.MIGRATION);
     stager.discardChunks();
     layers.runSet().peer = peer == null ? null : services.remoteReader().getPeer(peer);
     var result = new CompletableFuture<TaskStore>();
@@ -137,6 +143,8 @@ final class CachedStandby implements StandbyStore {
   @Override
   public void setRequired(boolean newValue) {
     isRequired = newValue;
+    runs.setRequired(newValue);
+    workingSet.setUrgency(newValue ? Urgency.MIGRATION : Urgency.PREFETCH);
   }
 
   @Override
@@ -170,6 +178,11 @@ final class CachedStandby implements StandbyStore {
       stopFollowing();
       store.close();
     }
+  }
+
+  /** See {@link StandbyWorkingSet#findDirectory}. */
+  Optional<List<PartListing>> findWorkingSetDirectory() {
+    return workingSet.findDirectory();
   }
 
   /** Has the standby closed soon, unless it is required. The caller may be using its cache. */
@@ -234,6 +247,5 @@ final class CachedStandby implements StandbyStore {
     phase = Phase.ENDED;
     stager.discardChunks();
     runs.requestFiles(List.of());
-    workingSet.stopRefreshing();
   }
 }

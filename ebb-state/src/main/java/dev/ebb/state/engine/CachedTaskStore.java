@@ -16,6 +16,7 @@ import dev.ebb.state.TaskStore;
 import dev.ebb.state.UploadBacklog;
 import dev.ebb.state.cache.CacheEntry;
 import dev.ebb.state.cache.TaskCache;
+import dev.ebb.state.engine.WorkingSetFormat.PartListing;
 import dev.ebb.state.format.EntryCursor;
 import dev.ebb.state.storage.Bundle;
 import java.time.Duration;
@@ -263,8 +264,7 @@ final class CachedTaskStore implements TaskStore, Flusher.Listener {
       return Optional.empty();
     }
     StoreFeed opened = resumeChangeFeed();
-    copies.markStoredCopies();
-    opened.addSeed(opened.getBase().workingSet().isEmpty() ? _ -> false : copies::isMarkedAsStored);
+    opened.addSeed();
     return Optional.of(opened);
   }
 
@@ -273,7 +273,7 @@ final class CachedTaskStore implements TaskStore, Flusher.Listener {
     if (phase == Phase.STANDBY || phase == Phase.CLOSED || (feed != null && !feed.isClosed())) {
       throw new IllegalStateException("store of " + runSet + " has a feed, or is " + phase);
     }
-    feed = new StoreFeed(services, layers, this::wakeWriters);
+    feed = new StoreFeed(services, layers, copies, this::wakeWriters);
     return feed;
   }
 
@@ -283,11 +283,12 @@ final class CachedTaskStore implements TaskStore, Flusher.Listener {
       close();
       return Optional.empty();
     }
+    Encoder knownEntries = copies.encodeKeys();
     stopWork();
     layers.demoteRuns();
     var demoted = new CachedTaskStore(services, memory, downloader, layers);
     memory.addStore(demoted);
-    return Optional.of(demoted.startStandby(/* awaitsSeed= */ false));
+    return Optional.of(demoted.startStandby(/* awaitsSeed= */ false, knownEntries));
   }
 
   @Override
@@ -410,9 +411,9 @@ final class CachedTaskStore implements TaskStore, Flusher.Listener {
     wakeWriters();
   }
 
-  StandbyStore startStandby(boolean awaitsSeed) {
+  StandbyStore startStandby(boolean awaitsSeed, Encoder knownEntries) {
     changePhase(Phase.INACTIVE, Phase.STANDBY);
-    standby = new CachedStandby(services, memory, this, layers, awaitsSeed);
+    standby = new CachedStandby(services, memory, this, layers, awaitsSeed, knownEntries);
     return standby;
   }
 
@@ -546,6 +547,17 @@ final class CachedTaskStore implements TaskStore, Flusher.Listener {
 
   /** A migration or a standby has filled the cache already, and local runs are quick to read. */
   private void loadWorkingSet(ObjectRange directory) {
+    List<PartListing> parts =
+        standby == null ? null : standby.findWorkingSetDirectory().orElse(null);
+    if (parts != null) {
+      // A read could end after the first checkpoint, which would then copy all entries again.
+      runLater(
+          () -> {
+            copies.inheritParts(parts);
+            workingSet.startInheritance();
+          });
+      return;
+    }
     if (runSet.peer != null || standby != null || getRuns().stream().allMatch(Run::isLocal)) {
       workingSetLoader.loadDirectory(directory, workingSet::startInheritance);
       return;

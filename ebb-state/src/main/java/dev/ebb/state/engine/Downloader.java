@@ -6,6 +6,7 @@ import dev.ebb.cluster.background.BackgroundScheduler.Priority;
 import dev.ebb.cluster.io.DiskFile;
 import dev.ebb.state.format.IndexPage;
 import dev.ebb.state.format.RunRange;
+import dev.ebb.state.storage.RemoteReader.Purpose;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -22,7 +23,8 @@ import org.slf4j.LoggerFactory;
  */
 final class Downloader {
   private static final Logger LOG = LoggerFactory.getLogger(Downloader.class);
-  private static final int CHUNK_BYTES = 1 << 20;
+  private static final int CHUNK_BYTES = 256 << 10;
+  private static final int SYNC_INTERVAL_BYTES = 1 << 20;
   private static final int UNPACED_CHUNK_BYTES = 4_000_000;
   private static final int MAX_CHUNK_COUNT = 4;
   private static final int MAX_URGENT_BYTES_PER_TASK = 8 << 20;
@@ -164,7 +166,10 @@ final class Downloader {
         .remoteReader()
         .read(
             run.createRequest(
-                range, chunk.isUrgent(), chunk.runSet().peer, () -> run.localBlockCount < endBlock),
+                range,
+                chunk.isUrgent() ? Purpose.BLOCKING : Purpose.DOWNLOAD,
+                chunk.runSet().peer,
+                () -> run.localBlockCount < endBlock),
             result ->
                 result.ifPresentOrElse(
                     content -> writeChunk(chunk, range.position(), content, endBlock),
@@ -180,7 +185,8 @@ final class Downloader {
               DiskFile file = chunk.run().localFile.open();
               file.write(content.toByteBuffer(), position);
               // The kernel would otherwise write hundreds of megabytes at once, and delay the log.
-              if (!chunk.isUrgent()) {
+              if (!chunk.isUrgent()
+                  && position % SYNC_INTERVAL_BYTES + content.length() >= SYNC_INTERVAL_BYTES) {
                 file.sync();
               }
               return chunk;

@@ -11,6 +11,7 @@ import dev.ebb.state.storage.AsyncSemaphore;
 import dev.ebb.state.storage.Background;
 import dev.ebb.state.storage.PeerClient;
 import dev.ebb.state.storage.RemoteReader;
+import dev.ebb.state.storage.RemoteReader.Purpose;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -264,7 +265,7 @@ final class IndexCache {
     Runnable readRemotely =
         () ->
             remoteReader.read(
-                run.createRequest(range, /* isUrgent= */ true, peer, () -> true), result::complete);
+                run.createRequest(range, Purpose.BLOCKING, peer, () -> true), result::complete);
     if (!run.isLocal() || run.isReleased) {
       readRemotely.run();
       return result;

@@ -11,6 +11,7 @@ import dev.ebb.state.storage.LocalFile;
 import dev.ebb.state.storage.LocalFiles;
 import dev.ebb.state.storage.PeerClient;
 import dev.ebb.state.storage.RemoteReader;
+import dev.ebb.state.storage.RemoteReader.Purpose;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -162,11 +163,11 @@ final class Run implements RunRange.Reader {
 
   /** Returns a request that ends once the run is released, or {@code isNeeded} is false. */
   RemoteReader.Request createRequest(
-      RunRange range, boolean isUrgent, @Nullable PeerClient peer, BooleanSupplier isNeeded) {
+      RunRange range, Purpose purpose, @Nullable PeerClient peer, BooleanSupplier isNeeded) {
     return new RemoteReader.Request(
         new ObjectRange(file.name(), range.position(), range.length()),
         () -> file.locateRange(range.position(), range.length()),
-        isUrgent,
+        purpose,
         peer,
         range.isIntact(),
         () -> !isReleased && isNeeded.getAsBoolean());

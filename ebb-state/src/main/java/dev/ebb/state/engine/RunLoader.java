@@ -2,12 +2,15 @@ package dev.ebb.state.engine;
 
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.DecodingException;
+import dev.ebb.cluster.background.TransferQueue.Transfer;
+import dev.ebb.cluster.background.TransferQueue.Urgency;
 import dev.ebb.cluster.io.ObjectRange;
 import dev.ebb.state.RunFile;
 import dev.ebb.state.storage.AsyncSemaphore;
 import dev.ebb.state.storage.LocalFile;
 import dev.ebb.state.storage.PeerClient;
 import dev.ebb.state.storage.RemoteReader;
+import dev.ebb.state.storage.RemoteReader.Purpose;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,6 +27,7 @@ final class RunLoader {
 
   private final StateServices services;
   private final @Nullable PeerClient peer;
+  private final Transfer transfer;
   private final AsyncSemaphore diskPermits;
   private final CompletableFuture<?> result;
   private final List<LocalFile> localFiles = new ArrayList<>();
@@ -31,7 +35,12 @@ final class RunLoader {
   private int pendingCount;
 
   /** Creates a loader that gives up once {@code result} is done, and may make it fail. */
-  RunLoader(StateServices services, @Nullable PeerClient peer, CompletableFuture<?> result) {
+  RunLoader(
+      StateServices services,
+      @Nullable PeerClient peer,
+      Transfer transfer,
+      CompletableFuture<?> result) {
+    this.transfer = transfer;
     this.services = services;
     this.peer = peer;
     diskPermits = services.indexReadPermits();
@@ -64,12 +73,21 @@ final class RunLoader {
             },
             _ -> {
               diskPermits.release();
-              if (file.indexBytes() <= MAX_SMALL_INDEX_BYTES) {
-                readRemoteIndex(position, file, onDone);
-              } else {
-                readLargeRemoteIndex(position, file, onDone);
-              }
+              transfer.submitStep(() -> startRemoteRead(position, file, onDone));
             });
+  }
+
+  private void startRemoteRead(int position, RunFile file, Runnable onDone) {
+    if (result.isDone()) {
+      onDone.run();
+      return;
+    }
+    transfer.addBytes(file.indexBytes());
+    if (file.indexBytes() <= MAX_SMALL_INDEX_BYTES) {
+      readRemoteIndex(position, file, onDone);
+    } else {
+      readLargeRemoteIndex(position, file, onDone);
+    }
   }
 
   private void readLargeRemoteIndex(int position, RunFile file, Runnable onDone) {
@@ -90,7 +108,7 @@ final class RunLoader {
         new RemoteReader.Request(
             new ObjectRange(file.name(), file.getIndexPosition(), file.indexBytes()),
             () -> file.locateRange(file.getIndexPosition(), file.indexBytes()),
-            /* isUrgent= */ true,
+            transfer.getUrgency() == Urgency.RECOVERY ? Purpose.BLOCKING : Purpose.STANDBY,
             peer,
             file::matchesIndex,
             () -> !result.isDone());

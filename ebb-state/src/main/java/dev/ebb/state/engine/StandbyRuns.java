@@ -1,5 +1,7 @@
 package dev.ebb.state.engine;
 
+import dev.ebb.cluster.background.TransferQueue.Transfer;
+import dev.ebb.cluster.background.TransferQueue.Urgency;
 import dev.ebb.state.RunFile;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -14,6 +16,7 @@ import java.util.stream.Collectors;
 final class StandbyRuns {
   private final StateServices services;
   private final RunSet runSet;
+  private final Transfer transfer;
   private final Runnable onLoaded;
   private final Consumer<Throwable> onFailure;
   private final Map<RunFile, CompletableFuture<Run>> loadsByFile = new LinkedHashMap<>();
@@ -24,6 +27,12 @@ final class StandbyRuns {
     this.runSet = runSet;
     this.onLoaded = onLoaded;
     this.onFailure = onFailure;
+    transfer = services.scheduler().getTransfers().createTransfer(Urgency.STANDBY);
+  }
+
+  /** A promotion waits for the indexes of its base, so they are not paced while one is near. */
+  void setRequired(boolean isRequired) {
+    transfer.setUrgency(isRequired ? Urgency.RECOVERY : Urgency.STANDBY);
   }
 
   /** Loads those of {@code files} that the store lacks, and discards all other loads. */
@@ -72,7 +81,7 @@ final class StandbyRuns {
     if (runSet.peer != null) {
       runSet.peer.clearMissingFiles();
     }
-    new RunLoader(services, runSet.peer, load)
+    new RunLoader(services, runSet.peer, transfer, load)
         .load(List.of(file), runs -> load.complete(runs.getFirst()));
     services
         .loop()

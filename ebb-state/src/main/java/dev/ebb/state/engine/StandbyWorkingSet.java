@@ -3,114 +3,246 @@ package dev.ebb.state.engine;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
+import dev.ebb.cluster.background.TransferQueue.Transfer;
+import dev.ebb.cluster.background.TransferQueue.Urgency;
+import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.ObjectRange;
 import dev.ebb.state.StoredState;
+import dev.ebb.state.cache.CacheEntry;
 import dev.ebb.state.engine.WorkingSetFormat.PartListing;
 import dev.ebb.state.format.EntryCursor;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.HashMap;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps the {@link WorkingSet} of a standby's base in its cache. It reads each part once. A standby
- * reads no entry, so each later base that still lists one counts as an access to it.
+ * Keeps the {@link WorkingSet} of a standby's base in its cache. It reads only the parts with an
+ * entry that it has not had yet, as background work. A standby reads no entry, so each later base
+ * that still lists one counts as an access to it.
  */
 final class StandbyWorkingSet {
+  private static final int MAX_READ_COUNT = 8;
+
+  /** Without an answer in this time, the object store may be down. */
+  private static final long STALL_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
+
+  private final EventLoop loop;
   private final StoreLayers layers;
   private final MemoryManager memory;
   private final WorkingSetReader reader;
+  private final Transfer transfer;
   private final Encoder key = new Encoder();
+  private final ArrayDeque<PartListing> unreadParts = new ArrayDeque<>();
+  private final Set<ObjectRange> requestedRanges = new HashSet<>();
 
-  /** The signature and the key of each entry that a part has provided. */
-  private final Map<ObjectRange, Bytes> keysByPart = new HashMap<>();
+  /** These wait for the directory of the base, which tells which of their entries are current. */
+  private final List<Bytes> receivedParts = new ArrayList<>();
 
-  private boolean isRefreshing;
+  /** The signature and the key of each entry that has been cached. */
+  private Encoder knownEntries;
 
-  StandbyWorkingSet(StateServices services, StoreLayers layers, MemoryManager memory) {
+  /** The entries of {@link #directory} that are still to be cached. */
+  private LongSet missingSignatures = new LongOpenHashSet();
+
+  private List<PartListing> directory = List.of();
+  private @Nullable StoredState directoryBase;
+  private @Nullable StoredState requestedBase;
+  private boolean isAwaitingDirectory;
+  private boolean isAwaitingStep;
+  private long progressNanos;
+
+  /** {@code knownEntries} is from {@link WorkingSet#encodeKeys}, or empty. */
+  StandbyWorkingSet(
+      StateServices services, StoreLayers layers, MemoryManager memory, Encoder knownEntries) {
     this.layers = layers;
     this.memory = memory;
+    this.knownEntries = knownEntries;
+    loop = services.loop();
     reader = new WorkingSetReader(services);
-    reader.setIdleListener(this::refreshIfRequested);
+    transfer = services.scheduler().getTransfers().createTransfer(Urgency.PREFETCH);
   }
 
-  /** Starts to load the working set of the store's base, after any reads of an earlier one. */
+  /** Loads the working set of the store's present base, also after a promotion. */
   void refreshEntries() {
-    isRefreshing = true;
-    if (reader.isIdle()) {
-      refreshIfRequested();
+    requestedBase = layers.history().getBase();
+    continueLoading();
+  }
+
+  /** Once a promotion is near, the entries that the cache has evicted are loaded again. */
+  void setUrgency(Urgency urgency) {
+    boolean wasPrefetching = isPrefetching();
+    transfer.setUrgency(urgency);
+    if (wasPrefetching && !isPrefetching() && hasCurrentDirectory()) {
+      findMissingEntries();
+      continueLoading();
     }
   }
 
-  /** Lets only the reads in flight finish. */
-  void stopRefreshing() {
-    isRefreshing = false;
-  }
-
+  /** Returns whether entries are missing, and the object store answers. */
   boolean isLoading() {
-    return !reader.isIdle();
+    return hasRequests()
+        ? loop.getNanoTime() - progressNanos < STALL_TIMEOUT_NANOS
+        : !unreadParts.isEmpty();
   }
 
-  private void refreshIfRequested() {
-    StoredState base = layers.history().getBase();
-    if (isRefreshing && !base.workingSet().isEmpty()) {
-      isRefreshing = false;
-      reader.readObject(
-          base.workingSet().getFirst(),
-          WorkingSetFormat.DIRECTORY,
-          directory -> loadParts(base, directory));
-    }
+  /** Returns the directory of the store's base, if it has been read. */
+  Optional<List<PartListing>> findDirectory() {
+    return hasCurrentDirectory() && !directory.isEmpty()
+        ? Optional.of(directory)
+        : Optional.empty();
   }
 
-  private void loadParts(StoredState base, List<PartListing> directory) {
-    if (!isCurrent(base)) {
-      return;
-    }
-    keysByPart.keySet().retainAll(directory.stream().map(PartListing::range).toList());
-    for (PartListing part : directory) {
-      Bytes keys = keysByPart.get(part.range());
-      if (keys == null) {
-        reader.readObject(
-            part.range(), WorkingSetFormat.PART, entries -> cacheEntries(base, part, entries));
-      } else {
-        recordAccesses(part, keys);
+  private boolean hasRequests() {
+    return isAwaitingDirectory || !requestedRanges.isEmpty();
+  }
+
+  private boolean isPrefetching() {
+    return transfer.getUrgency() == Urgency.PREFETCH;
+  }
+
+  private void continueLoading() {
+    StoredState base = requestedBase;
+    if (base == null || !isCurrent(base) || base.workingSet().isEmpty()) {
+      unreadParts.clear();
+      receivedParts.clear();
+    } else if (!base.equals(directoryBase)) {
+      readDirectory(base);
+    } else {
+      while (!receivedParts.isEmpty()) {
+        cacheEntries(receivedParts.removeLast());
+      }
+      if (!unreadParts.isEmpty()) {
+        requestStep();
+      } else if (requestedRanges.isEmpty()) {
+        missingSignatures = new LongOpenHashSet();
       }
     }
   }
 
-  private void cacheEntries(StoredState base, PartListing part, Bytes entries) {
-    if (!isCurrent(base)) {
+  /** A directory is small, and a promotion needs it to inherit the parts, so it is not paced. */
+  private void readDirectory(StoredState base) {
+    if (isAwaitingDirectory) {
       return;
     }
-    LongSet signatures = decodeSignatures(part);
+    recordRequest(base.workingSet().getFirst());
+    isAwaitingDirectory = true;
+    reader.tryReadObject(
+        base.workingSet().getFirst(),
+        WorkingSetFormat.DIRECTORY,
+        listings -> {
+          isAwaitingDirectory = false;
+          progressNanos = loop.getNanoTime();
+          if (isCurrent(base)) {
+            directoryBase = base;
+            directory = listings.orElse(List.of());
+            findMissingEntries();
+          }
+          continueLoading();
+        });
+  }
+
+  private void findMissingEntries() {
+    missingSignatures = new LongOpenHashSet();
+    unreadParts.clear();
+    if (directory.isEmpty()) {
+      return; // It was unreadable, and the next one may list the known entries again.
+    }
+    directory.forEach(part -> decodeSignatures(part).forEach(missingSignatures::add));
+    var decoder = new Decoder(knownEntries.asBytes());
+    knownEntries = new Encoder();
+    while (decoder.getRemaining() > 0) {
+      long signature = decoder.readLong();
+      Bytes knownKey = decoder.readBytes();
+      if (missingSignatures.contains(signature) && (tryAccess(knownKey) || isPrefetching())) {
+        addKnownEntry(signature, knownKey);
+      }
+    }
+    directory.stream().filter(this::needsRead).forEach(unreadParts::add);
+  }
+
+  private boolean needsRead(PartListing part) {
+    return !requestedRanges.contains(part.range())
+        && decodeSignatures(part).anyMatch(missingSignatures::contains);
+  }
+
+  private void requestStep() {
+    if (!isAwaitingStep && requestedRanges.size() < MAX_READ_COUNT) {
+      isAwaitingStep = true;
+      transfer.submitStep(
+          () -> {
+            isAwaitingStep = false;
+            if (hasCurrentDirectory() && !unreadParts.isEmpty()) {
+              readPart(unreadParts.remove());
+            }
+            continueLoading();
+          });
+    }
+  }
+
+  private void readPart(PartListing part) {
+    if (!needsRead(part)) {
+      return; // A part of an earlier base has provided its entries.
+    }
+    recordRequest(part.range());
+    requestedRanges.add(part.range());
+    reader.tryReadObject(
+        part.range(),
+        WorkingSetFormat.PART,
+        entries -> {
+          requestedRanges.remove(part.range());
+          progressNanos = loop.getNanoTime();
+          entries.ifPresent(receivedParts::add);
+          continueLoading();
+        });
+  }
+
+  private void recordRequest(ObjectRange range) {
+    transfer.addBytes(range.length());
+    if (!hasRequests()) {
+      progressNanos = loop.getNanoTime();
+    }
+  }
+
+  /** The signature covers the value, so the part may be one of an earlier base. */
+  private void cacheEntries(Bytes entries) {
     List<Run> flushedRuns = layers.history().listRuns();
-    var keys = new Encoder();
     var entry = new EntryCursor();
     entry.reset(entries.array(), entries.offset(), entries.length());
     while (entry.advance()) {
       long signature = WorkingSetFormat.computeSignature(entry);
-      if (signatures.contains(signature) && !Run.mayContain(flushedRuns, entry.computeHash())) {
-        layers.cache().insertUsed(entry, key);
-        keys.writeLong(signature);
-        keys.writeBytes(entry.getKey());
+      if (missingSignatures.contains(signature)) {
+        addKnownEntry(signature, entry.getKey());
+        if (!Run.mayContain(flushedRuns, entry.computeHash())) {
+          layers.cache().insertUsed(entry, key);
+        }
       }
     }
-    keysByPart.put(part.range(), Bytes.wrap(keys.toByteArray()));
     memory.enforceBudgetIfGrown();
   }
 
-  private void recordAccesses(PartListing part, Bytes keys) {
-    LongSet signatures = decodeSignatures(part);
-    for (var decoder = new Decoder(keys); decoder.getRemaining() > 0; ) {
-      long signature = decoder.readLong();
-      Bytes bytes = decoder.readBytes();
-      if (signatures.contains(signature)) {
-        key.clear();
-        key.writeRaw(bytes.array(), bytes.offset(), bytes.length());
-        layers.cache().find(key);
-      }
-    }
+  private void addKnownEntry(long signature, Bytes entryKey) {
+    missingSignatures.remove(signature);
+    knownEntries.writeLong(signature);
+    knownEntries.writeBytes(entryKey);
+  }
+
+  /** Counts an access to {@code entryKey}, and returns whether it is cached. */
+  private boolean tryAccess(Bytes entryKey) {
+    key.clear();
+    key.writeRaw(entryKey.array(), entryKey.offset(), entryKey.length());
+    return layers.cache().find(key) != CacheEntry.NONE;
+  }
+
+  private boolean hasCurrentDirectory() {
+    return directoryBase != null && isCurrent(directoryBase);
   }
 
   /** Returns whether all that differs from {@code base} is cached, or in the history's runs. */
@@ -118,11 +250,8 @@ final class StandbyWorkingSet {
     return layers.history().isComplete() && layers.history().getBase().equals(base);
   }
 
-  private static LongSet decodeSignatures(PartListing part) {
-    var signatures = new LongOpenHashSet(part.signatures().length() / Long.BYTES);
-    for (var decoder = new Decoder(part.signatures()); decoder.getRemaining() > 0; ) {
-      signatures.add(decoder.readLong());
-    }
-    return signatures;
+  private static LongStream decodeSignatures(PartListing part) {
+    var decoder = new Decoder(part.signatures());
+    return LongStream.generate(decoder::readLong).limit(part.signatures().length() / Long.BYTES);
   }
 }

@@ -1,8 +1,11 @@
 package dev.ebb.state.engine;
 
+import dev.ebb.api.codec.Encoder;
 import dev.ebb.cluster.Address;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.background.BackgroundScheduler;
+import dev.ebb.cluster.background.TransferQueue.Transfer;
+import dev.ebb.cluster.background.TransferQueue.Urgency;
 import dev.ebb.cluster.io.AlignedTimer;
 import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.Disk;
@@ -50,7 +53,7 @@ public final class StateEngine implements AutoCloseable {
   private static final int MAX_UPLOAD_COUNT = 8;
   private static final int MAX_INDEX_READ_COUNT = 4;
   private static final int MAX_LARGE_INDEX_READ_COUNT = 8;
-  private static final int MAX_WORKING_SET_READ_COUNT = 6;
+  private static final int MAX_WORKING_SET_READ_COUNT = 16;
 
   private final StateServices services;
   private final SharedCache cache;
@@ -137,22 +140,25 @@ public final class StateEngine implements AutoCloseable {
    */
   public CompletableFuture<TaskStore> open(
       TaskId task, int epoch, List<RunFile> runs, @Nullable Address peer) {
-    return openStore(task, epoch, new StoredState(runs, List.of()), peer, store -> store);
+    Transfer transfer = services.scheduler().getTransfers().createTransfer(Urgency.RECOVERY);
+    return openStore(task, epoch, new StoredState(runs, List.of()), peer, transfer, store -> store);
   }
 
   /**
    * Like {@link #open}, for a standby whose first chunks are the seed of a {@link ChangeFeed}.
    *
    * @param base the feed's {@linkplain ChangeFeed#getBase base}
+   * @param transfer paces the reads of its indexes
    */
   public CompletableFuture<StandbyStore> openStandby(
-      TaskId task, StoredState base, @Nullable Address owner) {
+      TaskId task, StoredState base, @Nullable Address owner, Transfer transfer) {
     return openStore(
         task,
         RunSet.STANDBY_EPOCH,
         base,
         owner,
-        store -> store.startStandby(/* awaitsSeed= */ true));
+        transfer,
+        store -> store.startStandby(/* awaitsSeed= */ true, /* knownEntries= */ new Encoder()));
   }
 
   /** Uploads a finished bundle, with retries, and then runs {@code onUploaded}. */
@@ -229,13 +235,14 @@ public final class StateEngine implements AutoCloseable {
       int epoch,
       StoredState base,
       @Nullable Address peer,
+      Transfer transfer,
       Function<CachedTaskStore, T> initializer) {
     if (isClosed) {
       throw new IllegalStateException("state engine is closed");
     }
     var result = new CompletableFuture<T>();
     PeerClient client = peer == null ? null : services.remoteReader().getPeer(peer);
-    new RunLoader(services, client, result)
+    new RunLoader(services, client, transfer, result)
         .load(
             base.runs(),
             loaded -> {

@@ -6,11 +6,13 @@ import dev.ebb.state.ChangeFeed;
 import dev.ebb.state.StoredState;
 import dev.ebb.state.cache.ChangedEntries;
 import dev.ebb.state.cache.HotEntryExport;
+import dev.ebb.state.format.KeyHash;
 import dev.ebb.state.standby.ChunkKind;
 import dev.ebb.state.standby.HeapBudget;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,21 +20,37 @@ import org.jspecify.annotations.Nullable;
  * copies them to the heap while that has room. Otherwise it refers to the runs of a flush.
  */
 final class StoreFeed implements ChangeFeed {
+  private static final int MAX_SENT_KEY_COUNT = 16_384;
+
+  /** By then, the seed's entries that are still hot are in the working set. */
+  private static final Duration SENT_KEY_RETENTION = Duration.ofMinutes(2);
+
   private final StateServices services;
   private final StoreLayers layers;
+  private final WorkingSet workingSet;
   private final StoredState base;
+  private final int initialFlushCount;
   private final ChangedEntries changes;
   private final HeapBudget.Account budget;
   private final Runnable onProgress;
   private final ArrayDeque<FeedSegment> segments = new ArrayDeque<>();
+
+  /** The hashes of the seed's hot keys, which a move that follows it need not send again. */
+  private final LongOpenHashSet sentKeyHashes = new LongOpenHashSet(0);
+
   private @Nullable HotEntryExport hotEntries;
+  private boolean isSeeding;
+  private boolean isFollowing;
   private long lastCut;
   private long lastReadCut;
   private long maxBacklogBytes = Long.MAX_VALUE;
   private boolean isClosed;
 
   /** Creates a feed whose reader has the store's present state. */
-  StoreFeed(StateServices services, StoreLayers layers, Runnable onProgress) {
+  StoreFeed(
+      StateServices services, StoreLayers layers, WorkingSet workingSet, Runnable onProgress) {
+    this.workingSet = workingSet;
+    initialFlushCount = layers.cache().getStartedFlushCount();
     this.services = services;
     this.layers = layers;
     this.onProgress = onProgress;
@@ -42,12 +60,25 @@ final class StoreFeed implements ChangeFeed {
     changes.setMark();
   }
 
-  /** Queues all that the base lacks, and then the hot entries that {@code isOmitted} rejects. */
-  void addSeed(Predicate<Bytes> isOmitted) {
+  /** Queues all that the base lacks, and then the hot entries that its working set lacks. */
+  void addSeed() {
     layers.history().listOutputs().forEach(this::addFlushed);
     changes.clearMark();
-    hotEntries = layers.cache().startExport();
-    hotEntries.omitCleanEntries(isOmitted);
+    isSeeding = true;
+    startExport().omitCleanEntries(key -> workingSet.isMarkedAsStored(key) || !tryAddSentKey(key));
+  }
+
+  @Override
+  public void setFollowingHotEntries(boolean newValue) {
+    isFollowing = newValue;
+    if (isFollowing && hotEntries == null && !isClosed) {
+      HotEntryExport export = startExport();
+      export.limitToRecentReads(initialFlushCount);
+      export.omitCleanEntries(
+          key -> workingSet.isMarkedAsStored(key) || sentKeyHashes.contains(computeHash(key)));
+    } else if (!isFollowing && !isSeeding) {
+      stopHotEntries();
+    }
   }
 
   @Override
@@ -175,15 +206,36 @@ final class StoreFeed implements ChangeFeed {
 
   /** With nothing queued, each clean entry has the value that the chunks so far give its key. */
   private Bytes readHotEntries(int maxBytes) {
-    if (hotEntries == null) {
+    if (hotEntries == null || (!isSeeding && hotEntries.getRemainingCleanBytes() == 0)) {
       return Bytes.EMPTY;
     }
     var chunk = new Encoder();
     hotEntries.appendCleanEntries(chunk, maxBytes);
-    if (hotEntries.getRemainingCleanBytes() == 0) {
-      stopHotEntries();
+    if (isSeeding && hotEntries.getRemainingCleanBytes() == 0) {
+      isSeeding = false;
+      services.background().schedule(SENT_KEY_RETENTION, this::forgetSentKeys);
+      setFollowingHotEntries(isFollowing);
     }
     return ChunkKind.HOT_ENTRIES.encodeChunk(chunk);
+  }
+
+  private HotEntryExport startExport() {
+    workingSet.markStoredCopies(layers.history().getBase().workingSet());
+    hotEntries = layers.cache().startExport();
+    return hotEntries;
+  }
+
+  private boolean tryAddSentKey(Bytes key) {
+    return sentKeyHashes.size() == MAX_SENT_KEY_COUNT || sentKeyHashes.add(computeHash(key));
+  }
+
+  private void forgetSentKeys() {
+    sentKeyHashes.clear();
+    sentKeyHashes.trim();
+  }
+
+  private static long computeHash(Bytes key) {
+    return KeyHash.compute(key.array(), key.offset(), key.length(), /* seed= */ 0);
   }
 
   private void stopHotEntries() {

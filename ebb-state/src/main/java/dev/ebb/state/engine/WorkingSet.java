@@ -9,6 +9,7 @@ import dev.ebb.state.format.EntryCursor;
 import dev.ebb.state.storage.Bundle;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,10 +24,8 @@ import org.jspecify.annotations.Nullable;
  * task's runs hold. See {@code journal/decisions/failover-time.md}.
  */
 final class WorkingSet {
-  /**
-   * A recovery restores a part in one step on the loop. From 1 MiB, its buffer would be humongous.
-   */
-  private static final int MAX_PART_BYTES = 900 << 10;
+  /** A standby reads a part as one step of background work, which takes a small VM 4 ms. */
+  private static final int MAX_PART_BYTES = 256 << 10;
 
   /** Compacting parts beyond this ratio adds up to a third to the uploads. */
   private static final int MAX_ENTRIES_PER_CURRENT_ENTRY = 4;
@@ -82,6 +81,10 @@ final class WorkingSet {
 
   private final AtomicLong workerHeapBytes;
   private Part openPart = new Part();
+
+  /** Takes the entries of obsolete parts. A standby has had them, and so can skip this part. */
+  private Part openRelocationPart = new Part();
+
   private long sizeBytes;
   private int passCount;
   private boolean hasChanges;
@@ -137,16 +140,16 @@ final class WorkingSet {
 
   /** Copies {@code entry}, which the runs hold, unless the set is full. Returns the added bytes. */
   int addEntry(EntryCursor entry) {
-    removeCopy(copiesByKey.remove(getKey(entry)));
+    boolean isRelocated = removeCopy(copiesByKey.remove(getKey(entry)));
     if (isFull()) {
       return 0;
     }
-    if (openPart.content.getSize() >= MAX_PART_BYTES) {
-      openPart = new Part();
-    }
-    entry.copyEntry(openPart.content);
-    openPart.entryCount++;
-    putCopy(entry, WorkingSetFormat.computeSignature(entry), openPart);
+    openPart = replaceIfFull(openPart);
+    openRelocationPart = replaceIfFull(openRelocationPart);
+    Part part = isRelocated ? openRelocationPart : openPart;
+    entry.copyEntry(part.content);
+    part.entryCount++;
+    putCopy(entry, WorkingSetFormat.computeSignature(entry), part);
     return entry.getEntryBytes();
   }
 
@@ -203,6 +206,7 @@ final class WorkingSet {
     }
     List<PartListing> directory = listStoredParts();
     openPart = new Part();
+    openRelocationPart = new Part();
     hasChanges = false;
     // A part that a checkpoint omits may be deleted.
     hasCheckpointed = true;
@@ -215,9 +219,23 @@ final class WorkingSet {
     return ranges;
   }
 
-  /** Has {@link #isMarkedAsStored} accept the copies that are in a bundle now. */
-  void markStoredCopies() {
-    copiesByKey.values().forEach(copy -> copy.isMarkedAsStored = copy.part.range != null);
+  /** Has {@link #isMarkedAsStored} accept the copies that are in one of {@code ranges} now. */
+  void markStoredCopies(List<ObjectRange> ranges) {
+    var rangeSet = new HashSet<>(ranges);
+    copiesByKey
+        .values()
+        .forEach(copy -> copy.isMarkedAsStored = rangeSet.contains(copy.part.range));
+  }
+
+  /** Returns the signature and the key of each copy. */
+  Encoder encodeKeys() {
+    var encoder = new Encoder();
+    copiesByKey.forEach(
+        (key, copy) -> {
+          encoder.writeLong(copy.signature);
+          encoder.writeBytes(key);
+        });
+    return encoder;
   }
 
   boolean isMarkedAsStored(Bytes key) {
@@ -229,6 +247,10 @@ final class WorkingSet {
   void close() {
     isClosed = true;
     copiesByKey.values().removeIf(this::removeCopy);
+  }
+
+  private Part replaceIfFull(Part part) {
+    return part.content.getSize() < MAX_PART_BYTES ? part : new Part();
   }
 
   private boolean isFull() {

@@ -2,6 +2,7 @@ package dev.ebb.state.engine;
 
 import dev.ebb.cluster.io.ObjectFormat;
 import dev.ebb.cluster.io.ObjectRange;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,40 +19,45 @@ final class WorkingSetReader {
     this.services = services;
   }
 
-  /** Sets the action that runs whenever the last pending read has ended. */
+  /** Sets the action that runs whenever the last pending {@link #readObject} has ended. */
   void setIdleListener(Runnable listener) {
     onIdle = listener;
   }
 
-  boolean isIdle() {
-    return pendingReadCount == 0;
-  }
-
   <T> void readObject(ObjectRange range, ObjectFormat<T> format, Consumer<T> consumer) {
     pendingReadCount++;
-    services.workingSetReadPermits().acquire(() -> startRead(range, format, consumer));
+    tryReadObject(
+        range,
+        format,
+        content -> {
+          content.ifPresent(consumer);
+          if (--pendingReadCount == 0) {
+            onIdle.run();
+          }
+        });
   }
 
-  private <T> void startRead(ObjectRange range, ObjectFormat<T> format, Consumer<T> consumer) {
+  /** Later passes the content to {@code callback}, or nothing after a failure. */
+  <T> void tryReadObject(
+      ObjectRange range, ObjectFormat<T> format, Consumer<Optional<T>> callback) {
+    services.workingSetReadPermits().acquire(() -> startRead(range, format, callback));
+  }
+
+  private <T> void startRead(
+      ObjectRange range, ObjectFormat<T> format, Consumer<Optional<T>> callback) {
     services
         .background()
         .runAtPriority(
             /* isUrgent= */ false,
             () -> format.decode(range.readContent(services.objectStore())),
             content -> {
-              consumer.accept(content);
-              finishRead();
+              services.workingSetReadPermits().release();
+              callback.accept(Optional.of(content));
             },
             failure -> {
               LOG.warn("Continuing without the working set in {}: {}", range, failure.toString());
-              finishRead();
+              services.workingSetReadPermits().release();
+              callback.accept(Optional.empty());
             });
-  }
-
-  private void finishRead() {
-    services.workingSetReadPermits().release();
-    if (--pendingReadCount == 0) {
-      onIdle.run();
-    }
   }
 }

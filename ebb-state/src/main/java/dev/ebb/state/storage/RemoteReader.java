@@ -43,12 +43,24 @@ public final class RemoteReader {
   /** A replaced owner may briefly read deleted objects. This many attempts take about 5 s. */
   private static final int ATTEMPTS_UNTIL_LOST = 8;
 
+  /** After this time without an answer of the object store, a standby asks its task's owner. */
+  private static final long STANDBY_HEDGE_DELAY_NANOS = Duration.ofMillis(250).toNanos();
+
+  /** What waits for a read. */
+  public enum Purpose {
+    /** A task, so it uses the faster source. */
+    BLOCKING,
+    /** A standby. Its peer serves the task, and is asked only if the store is slow or fails. */
+    STANDBY,
+    /** Nothing, so it is not hedged, and spares the peer unless the store fails. */
+    DOWNLOAD
+  }
+
   /**
    * A range to read.
    *
    * @param fileRange the range within the file, as a peer has it
    * @param storedRange its present location in the object store
-   * @param isUrgent false for a part of a download, which spares the peer unless the store fails
    * @param peer a worker that probably has the file
    * @param isIntact verifies a copy of the range
    * @param isNeeded ends the retries once it is false
@@ -56,7 +68,7 @@ public final class RemoteReader {
   public record Request(
       ObjectRange fileRange,
       Supplier<ObjectRange> storedRange,
-      boolean isUrgent,
+      Purpose purpose,
       @Nullable PeerClient peer,
       Predicate<Bytes> isIntact,
       BooleanSupplier isNeeded) {}
@@ -126,6 +138,7 @@ public final class RemoteReader {
     private final Request request;
     private final Consumer<Optional<Bytes>> callback;
     private Cancellable hedgeTimer = () -> {};
+    private Cancellable peerTimer = () -> {};
     private int failureCount;
     private int lossCount;
     private int objectAttemptCount;
@@ -142,7 +155,7 @@ public final class RemoteReader {
       PeerClient peer = request.peer();
       long nowNanos = loop.getNanoTime();
       if (peer != null
-          && request.isUrgent()
+          && request.purpose() == Purpose.BLOCKING
           && peer.mayServe(request.fileRange().name())
           && peer.getLatency().getExpectedNanos(nowNanos)
               <= objectLatency.getExpectedNanos(nowNanos)) {
@@ -150,6 +163,15 @@ public final class RemoteReader {
         scheduleHedge(objectLatency.getHedgeDelayNanos(), this::useObjectStore);
       } else {
         useObjectStore();
+        if (request.purpose() == Purpose.STANDBY) {
+          peerTimer = scheduleAttempt(STANDBY_HEDGE_DELAY_NANOS, this::readPeerIfIdle);
+        }
+      }
+    }
+
+    private void readPeerIfIdle() {
+      if (request.peer() != null && !isAwaitingPeer) {
+        readPeer(request.peer());
       }
     }
 
@@ -188,7 +210,7 @@ public final class RemoteReader {
     private void readObject() {
       ObjectRange range = request.storedRange().get();
       long startNanos = loop.getNanoTime();
-      if (request.isUrgent()) {
+      if (request.purpose() != Purpose.DOWNLOAD) {
         scheduleHedge(
             objectLatency.getHedgeDelayNanos() << (2 * objectAttemptCount), this::hedgeRead);
       }
@@ -200,9 +222,13 @@ public final class RemoteReader {
     }
 
     private void scheduleHedge(long delayNanos, Runnable attempt) {
-      long transferNanos = request.fileRange().length() * HEDGE_DELAY_NANOS_PER_BYTE;
       hedgeTimer.cancel();
-      hedgeTimer = background.schedule(Duration.ofNanos(delayNanos + transferNanos), attempt);
+      hedgeTimer = scheduleAttempt(delayNanos, attempt);
+    }
+
+    private Cancellable scheduleAttempt(long delayNanos, Runnable attempt) {
+      long transferNanos = request.fileRange().length() * HEDGE_DELAY_NANOS_PER_BYTE;
+      return background.schedule(Duration.ofNanos(delayNanos + transferNanos), attempt);
     }
 
     /** A read that keeps waiting earns credit too, since it may be the only one. */
@@ -250,9 +276,7 @@ public final class RemoteReader {
       if (Background.shouldLog(++consecutiveFailureCount)) {
         LOG.warn("Cannot read {}, retrying: {}", request.storedRange().get(), cause);
       }
-      if (request.peer() != null && !isAwaitingPeer) {
-        readPeer(request.peer());
-      }
+      readPeerIfIdle();
       background.scheduleRetry(++failureCount, () -> objectPermits.acquire(this::onPermit));
     }
 
@@ -273,6 +297,7 @@ public final class RemoteReader {
       isFinished = true;
       pendingReadCount--;
       hedgeTimer.cancel();
+      peerTimer.cancel();
       lossesByRead.remove(this);
       if (objectAttemptCount > 0) {
         objectPermits.release();

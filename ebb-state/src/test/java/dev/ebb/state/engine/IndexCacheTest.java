@@ -36,8 +36,7 @@ final class IndexCacheTest {
     client.putRange(0, KEY_COUNT, VALUE_LENGTH);
     List<RunFile> runs = client.checkpoint();
     TestCluster.Node other = cluster.addNode(256 << 10, LIMITS);
-    cluster.simulation.await(
-        other.engine.openStandby(TASK, new StoredState(runs, List.of()), null));
+    other.openStandby(TASK, new StoredState(runs, List.of()), null);
     assertWithinLimits(other);
 
     StoreClient remoteReader = other.openInactive(TASK, 2, runs, null);

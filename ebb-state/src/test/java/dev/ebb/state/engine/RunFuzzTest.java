@@ -84,8 +84,7 @@ final class RunFuzzTest {
     int refusalCount = 0;
 
     for (int count = 0; count < inputCount; count++) {
-      try (StandbyStore standby =
-          node.engine.openStandby(TestCluster.TASK, feed.getBase(), null).join()) {
+      try (StandbyStore standby = node.openStandby(TestCluster.TASK, feed.getBase(), null)) {
         standby.addChunk(Bytes.wrap(fuzzer.mutate(chunks.get(count % chunks.size()))));
       } catch (DecodingException _) {
         refusalCount++;

@@ -4,6 +4,8 @@ import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.background.BackgroundScheduler;
+import dev.ebb.cluster.background.TransferQueue.Transfer;
+import dev.ebb.cluster.background.TransferQueue.Urgency;
 import dev.ebb.simulation.Machine;
 import dev.ebb.simulation.Simulation;
 import dev.ebb.state.ChangeFeed;
@@ -46,13 +48,17 @@ final class StandbyBenchmark {
   private long deltaBytes;
 
   private StandbyBenchmark(boolean hasStandbys) {
+    Transfer transfer =
+        new BackgroundScheduler(simulation.addMachine("unused").getLoop())
+            .getTransfers()
+            .createTransfer(Urgency.RECOVERY);
     for (int shard = 0; shard < TASK_COUNT; shard++) {
       var id = new TaskId(0, shard);
       TaskStore store = ownerEngine.open(id, 1, List.of(), null).join();
       store.activate();
       ChangeFeed feed = hasStandbys ? store.openChangeFeed().orElseThrow() : null;
       StandbyStore standby =
-          hasStandbys ? standbyEngine.openStandby(id, feed.getBase(), null).join() : null;
+          hasStandbys ? standbyEngine.openStandby(id, feed.getBase(), null, transfer).join() : null;
       tasks.add(new Task(store, feed, standby, new byte[ROW_COUNT]));
     }
   }

@@ -27,7 +27,7 @@ final class StandbyLink {
     this.owner = owner;
     this.node = node;
     feed = owner.store.openChangeFeed().orElseThrow();
-    standby = simulation.await(node.engine.openStandby(TASK, feed.getBase(), null));
+    standby = node.openStandby(TASK, feed.getBase(), null);
     standby.setEvictionListener(() -> isEvicted = true);
   }
 

@@ -101,7 +101,7 @@ final class StandbyModelTest {
       if (link == null && random.nextInt(3) == 0) {
         connect();
       }
-      switch (random.nextInt(link == null ? 12 : 32)) {
+      switch (random.nextInt(link == null ? 12 : 33)) {
         case 0, 1 -> startCheckpoint();
         case 2, 3 -> finishCheckpoint();
         case 4 -> simulation.runFor(Duration.ofMillis(random.nextInt(1000)));
@@ -114,6 +114,7 @@ final class StandbyModelTest {
         case 26 -> failOver();
         case 27 -> move();
         case 28 -> link.standby.setRequired(random.nextInt(4) > 0);
+        case 29 -> link.feed.setFollowingHotEntries(random.nextInt(4) > 0);
         default -> task.runTransactions(random.nextInt(maxTransactionCount), true);
       }
     }
@@ -176,9 +177,7 @@ final class StandbyModelTest {
         task.finishCheckpoint();
       }
       Node node = cluster.chooseNode();
-      StandbyStore standby =
-          simulation.await(
-              node.engine.openStandby(task.id, task.committedState, getAddress(task.node)));
+      StandbyStore standby = node.openStandby(task.id, task.committedState, getAddress(task.node));
       standby.setRequired(random.nextBoolean());
       link = new Link(node, feed, standby);
     }

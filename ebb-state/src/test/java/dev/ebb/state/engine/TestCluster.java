@@ -3,12 +3,16 @@ package dev.ebb.state.engine;
 import dev.ebb.cluster.Address;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.background.BackgroundScheduler;
+import dev.ebb.cluster.background.TransferQueue.Transfer;
+import dev.ebb.cluster.background.TransferQueue.Urgency;
 import dev.ebb.cluster.io.Disk;
 import dev.ebb.cluster.io.DiskFile;
 import dev.ebb.simulation.Machine;
 import dev.ebb.simulation.SimulatedDisk;
 import dev.ebb.simulation.Simulation;
 import dev.ebb.state.RunFile;
+import dev.ebb.state.StandbyStore;
+import dev.ebb.state.StoredState;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -47,6 +51,7 @@ final class TestCluster {
     final Machine machine;
     private final long cacheBytes;
     private final IndexLimits indexLimits;
+    BackgroundScheduler scheduler;
     StateEngine engine;
 
     Node(Machine machine, long cacheBytes, IndexLimits indexLimits) {
@@ -61,10 +66,11 @@ final class TestCluster {
     }
 
     void startEngine(Disk disk) {
+      scheduler = new BackgroundScheduler(machine.getLoop());
       engine =
           new StateEngine(
               machine.getLoop(),
-              new BackgroundScheduler(machine.getLoop()),
+              scheduler,
               machine.getNetwork(),
               disk,
               simulation.getObjectStore(),
@@ -77,6 +83,11 @@ final class TestCluster {
       Address address = peer == null ? null : peer.machine.getNetwork().getAddress();
       return new StoreClient(
           simulation, engine, simulation.await(engine.open(task, epoch, runs, address)));
+    }
+
+    StandbyStore openStandby(TaskId task, StoredState base, Address owner) {
+      Transfer transfer = scheduler.getTransfers().createTransfer(Urgency.STANDBY);
+      return simulation.await(engine.openStandby(task, base, owner, transfer));
     }
 
     StoreClient open(TaskId task, List<RunFile> runs) {

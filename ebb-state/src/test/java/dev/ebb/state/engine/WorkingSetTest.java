@@ -4,8 +4,10 @@ import static dev.ebb.state.engine.StoreClient.encodeKey;
 import static dev.ebb.state.engine.TestCluster.TASK;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ebb.cluster.TaskId;
+import dev.ebb.cluster.background.BackgroundScheduler.Foreground;
 import dev.ebb.cluster.io.ObjectRange;
-import dev.ebb.cluster.io.ObjectStore;
+import dev.ebb.simulation.SimulatedObjectStore;
 import dev.ebb.state.ChangeFeed;
 import dev.ebb.state.StandbyStore;
 import dev.ebb.state.StoredState;
@@ -23,9 +25,10 @@ final class WorkingSetTest {
   private static final int KEY_COUNT = 4000;
   private static final int HOT_KEY_COUNT = 1000;
   private static final int VALUE_BYTES = 200;
+  private static final long HOT_BYTES = HOT_KEY_COUNT * VALUE_BYTES;
 
   private final TestCluster cluster = new TestCluster(1);
-  private final ObjectStore objectStore = cluster.simulation.getObjectStore();
+  private final SimulatedObjectStore objectStore = cluster.simulation.getObjectStore();
   private final TestCluster.Node firstNode = cluster.addNode(8 << 20);
   private StoreClient owner = firstNode.open(TASK, List.of());
 
@@ -183,8 +186,8 @@ final class WorkingSetTest {
     StoredState emptyState = commitCheckpoint(owner);
     assertThat(emptyState.runs()).isEmpty();
     long cut = feed.cutAtCheckpoint();
-    StateEngine engine = cluster.addNode(64 << 10).engine;
-    StandbyStore standby = cluster.simulation.await(engine.openStandby(TASK, feed.getBase(), null));
+    TestCluster.Node node = cluster.addNode(64 << 10);
+    StandbyStore standby = node.openStandby(TASK, feed.getBase(), null);
     standby.setRequired(true);
 
     // The reads are in flight, and most of the tombstones will be evicted before they end.
@@ -194,10 +197,131 @@ final class WorkingSetTest {
     standby.rebase(cut, emptyState);
     cluster.simulation.runFor(Duration.ofSeconds(1));
 
-    var reader = new StoreClient(cluster.simulation, engine, standby.getStore());
+    var reader = new StoreClient(cluster.simulation, node.engine, standby.getStore());
     for (int id = 0; id < HOT_KEY_COUNT; id++) {
       assertThat(reader.getNow(encodeKey(id))).isNull();
     }
+  }
+
+  @Test
+  void saturatedHolderReadsThePartsOnlyForAMove() throws IOException {
+    TestCluster.Node node = addNodeWithoutDownloads();
+    node.scheduler.setForeground(() -> Foreground.RUNNABLE);
+    var link = new StandbyLink(cluster.simulation, owner, node);
+    link.sendDelta();
+    assertThat(measureReadBytes(() -> {})).isLessThan(HOT_BYTES / 10);
+    assertThat(link.standby.isLoadingWorkingSet()).isTrue();
+
+    link.standby.setRequired(true);
+
+    assertHotAfterPromotion(link, HOT_KEY_COUNT);
+  }
+
+  @Test
+  void moveSendsTheEntriesThatHaveBecomeHotSinceTheCheckpoint() throws IOException {
+    var link = new StandbyLink(cluster.simulation, owner, addNodeWithoutDownloads());
+    link.sendDelta();
+    cluster.simulation.runFor(Duration.ofMinutes(3));
+    owner.assertRange(0, HOT_KEY_COUNT + 100, VALUE_BYTES);
+
+    link.feed.setFollowingHotEntries(true);
+    long sentBytes = link.sendDelta();
+    owner.assertRange(0, HOT_KEY_COUNT + 200, VALUE_BYTES);
+    sentBytes += link.sendDelta();
+
+    assertThat(sentBytes).isBetween(200L * VALUE_BYTES, 250L * VALUE_BYTES);
+    assertHotAfterPromotion(link, HOT_KEY_COUNT + 200);
+  }
+
+  @Test
+  void moveRepeatsNeitherTheSeedNorTheDeltas() throws IOException {
+    owner.assertRange(0, 2 * HOT_KEY_COUNT, VALUE_BYTES);
+    var link = new StandbyLink(cluster.simulation, owner, addNodeWithoutDownloads());
+    link.sendDelta();
+    owner.putRange(KEY_COUNT, KEY_COUNT + HOT_KEY_COUNT, VALUE_BYTES);
+    owner.assertRange(KEY_COUNT, KEY_COUNT + HOT_KEY_COUNT, VALUE_BYTES);
+    link.commitCheckpoint(() -> {});
+
+    link.feed.setFollowingHotEntries(true);
+
+    assertThat(link.sendDelta()).isLessThan(VALUE_BYTES);
+  }
+
+  @Test
+  void moveLoadsTheEntriesThatTheStandbyHasEvicted() throws IOException {
+    TestCluster.Node node = cluster.addNode(2 << 20);
+    var link = new StandbyLink(cluster.simulation, owner, node);
+    link.standby.setRequired(true);
+    link.sendDelta();
+    link.commitCheckpoint(() -> {});
+    cluster.simulation.runFor(Duration.ofSeconds(1));
+    link.standby.setRequired(false);
+    StoreClient neighbor = node.open(new TaskId(7, 7), List.of());
+    neighbor.putRange(0, 20_000, 4000);
+    neighbor.store.close();
+    node.getDisk().setCapacityBytes(DiskReserves.DOWNLOAD_BYTES - 1);
+
+    assertThat(measureReadBytes(() -> link.standby.setRequired(true))).isGreaterThan(HOT_BYTES);
+
+    assertHotAfterPromotion(link, HOT_KEY_COUNT);
+  }
+
+  @Test
+  void standbySkipsRelocatedParts() throws IOException {
+    var link = new StandbyLink(cluster.simulation, owner, addNodeWithoutDownloads());
+    link.sendDelta();
+    ObjectRange firstPart = parts.getLast();
+    sparseBundles.add(firstPart.name());
+    keepReading(owner, 0);
+    assertThat(parts).doesNotContain(firstPart);
+
+    assertThat(measureReadBytes(() -> link.commitCheckpoint(() -> {}))).isLessThan(HOT_BYTES / 4);
+  }
+
+  @Test
+  void demotedStoreDoesNotReadItsOwnWorkingSet() throws IOException {
+    var link = new StandbyLink(cluster.simulation, owner, addNodeWithoutDownloads());
+    link.sendDelta();
+    cluster.simulation.runUntil(() -> !link.standby.isLoadingWorkingSet(), TestCluster.TIMEOUT);
+    StandbyStore demoted = owner.store.demote().orElseThrow();
+    StoreClient promoted = link.promote();
+    ObjectRange firstPart = parts.getLast();
+    // No read could have ended by now.
+    cluster.simulation.runFor(Duration.ofNanos(1));
+    promoted.store.prepareCheckpoints(sparseBundles::contains);
+    StoredState state = commitCheckpoint(promoted);
+    assertThat(parts).hasSize(2).endsWith(firstPart);
+
+    assertThat(measureReadBytes(() -> demoted.rebase(0, state))).isLessThan(HOT_BYTES / 4);
+  }
+
+  @Test
+  void checkpointKeepsThePartsInFlight() throws IOException {
+    ChangeFeed feed = owner.store.openChangeFeed().orElseThrow();
+    StoredState nextState = commitCheckpoint(owner);
+    StandbyStore standby = addNodeWithoutDownloads().openStandby(TASK, feed.getBase(), null);
+    long startBytes = objectStore.getReadBytes();
+    cluster.simulation.runUntil(
+        () -> objectStore.getReadBytes() - startBytes > HOT_BYTES, TestCluster.TIMEOUT);
+    assertThat(standby.isLoadingWorkingSet()).isTrue();
+
+    assertThat(measureReadBytes(() -> standby.rebase(0, nextState))).isLessThan(HOT_BYTES / 4);
+    assertThat(standby.getCachedBytes()).isGreaterThan(HOT_BYTES);
+  }
+
+  /** Returns what is read from the object store during {@code action} and the next 5 s. */
+  private long measureReadBytes(StandbyLink.IoAction action) throws IOException {
+    long startBytes = objectStore.getReadBytes();
+    action.run();
+    cluster.simulation.runFor(Duration.ofSeconds(5));
+    return objectStore.getReadBytes() - startBytes;
+  }
+
+  private void assertHotAfterPromotion(StandbyLink link, int keyCount) {
+    cluster.simulation.runUntil(() -> !link.standby.isLoadingWorkingSet(), TestCluster.TIMEOUT);
+    StoreClient promoted = link.promote();
+    promoted.assertRange(0, keyCount, VALUE_BYTES);
+    assertThat(promoted.retryCount).isZero();
   }
 
   private TestCluster.Node addNodeWithoutDownloads() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.within;
 
 import dev.ebb.cluster.background.BackgroundJob;
 import dev.ebb.cluster.background.BackgroundScheduler;
+import dev.ebb.cluster.background.BackgroundScheduler.Foreground;
 import dev.ebb.cluster.background.BackgroundScheduler.Priority;
 import dev.ebb.simulation.Simulation;
 import java.time.Duration;
@@ -31,7 +32,7 @@ final class BackgroundSchedulerTest {
       load = 0.4 + costRatio * job.takeShare();
     }
 
-    assertThat(load).isCloseTo(0.75, within(0.03));
+    assertThat(load).isCloseTo(0.7, within(0.03));
   }
 
   @Test
@@ -44,6 +45,38 @@ final class BackgroundSchedulerTest {
 
     assertThat(copy.takeShare()).isCloseTo(BackgroundScheduler.RESERVED_SHARE, within(0.005));
     assertThat(download.takeShare()).isZero();
+  }
+
+  @Test
+  void runnableTasksLeaveOnlyTheReservedShareAndNothingForPrefetches() {
+    scheduler.setForeground(() -> Foreground.RUNNABLE);
+    var prefetch = new EndlessJob(scheduler.createJob(Priority.PREFETCH));
+    var warmUp = new EndlessJob(scheduler.createJob(Priority.WARM_UP));
+    var merge = new EndlessJob(scheduler.createJob(Priority.MERGE));
+    simulation.runFor(SECOND);
+
+    assertThat(prefetch.takeShare() + warmUp.takeShare()).isZero();
+    assertThat(merge.takeShare()).isCloseTo(BackgroundScheduler.RESERVED_SHARE, within(0.006));
+  }
+
+  @Test
+  void fillsTheSpareCapacityBetweenWaves() {
+    var job = new EndlessJob(scheduler.createJob(Priority.PREFETCH));
+    double load = 0.4;
+    for (int second = 0; second < 40; second++) {
+      scheduler.setWorkerLoad(load);
+      double share = 0;
+      for (int wave = 0; wave < 10; wave++) {
+        scheduler.setForeground(() -> Foreground.RUNNABLE);
+        simulation.runFor(Duration.ofMillis(40));
+        assertThat(job.takeShare()).isZero();
+        scheduler.setForeground(() -> Foreground.IDLE);
+        simulation.runFor(Duration.ofMillis(60));
+        share += job.takeShare();
+      }
+      load = 0.4 + share;
+    }
+    assertThat(load).isCloseTo(0.7, within(0.03));
   }
 
   @Test

@@ -1,10 +1,13 @@
 package dev.ebb.worker.standby;
 
 import dev.ebb.cluster.TaskId;
+import dev.ebb.cluster.background.BackgroundJob;
+import dev.ebb.cluster.background.BackgroundScheduler.Priority;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.runtime.operator.UserCode;
 import dev.ebb.state.TaskStore;
 import dev.ebb.worker.ownership.TaskTable;
+import dev.ebb.worker.ownership.WorkerServices;
 import dev.ebb.worker.task.BlockSample;
 import dev.ebb.worker.task.Task;
 import dev.ebb.worker.task.TaskServices;
@@ -26,12 +29,13 @@ import org.slf4j.LoggerFactory;
 final class ChainWarmUps {
   private static final Logger LOG = LoggerFactory.getLogger(ChainWarmUps.class);
   private static final long REQUEST_INTERVAL_NANOS = Duration.ofSeconds(5).toNanos();
-  private static final long TIMEOUT_NANOS = Duration.ofSeconds(10).toNanos();
+  private static final long TIMEOUT_NANOS = Duration.ofSeconds(60).toNanos();
 
   /** A task with smaller blocks has so little load that interpreted code suffices. */
   private static final int MIN_SAMPLE_RECORDS = 100;
 
   private final TaskServices services;
+  private final BackgroundJob job;
   private final TaskTable table;
   private final WarmUpController jvmWarmUp;
   private final Runnable onCorrupted;
@@ -41,10 +45,11 @@ final class ChainWarmUps {
 
   /** {@code onCorrupted} must stop the worker at once, whose stores may be half updated. */
   ChainWarmUps(
-      TaskServices services, TaskTable table, WarmUpController jvmWarmUp, Runnable onCorrupted) {
+      WorkerServices worker, TaskTable table, WarmUpController jvmWarmUp, Runnable onCorrupted) {
     this.jvmWarmUp = jvmWarmUp;
     this.onCorrupted = onCorrupted;
-    this.services = services;
+    services = worker.taskServices();
+    job = worker.background().createJob(Priority.WARM_UP);
     this.table = table;
     nextRequestNanos = services.loop().getNanoTime();
   }
@@ -86,7 +91,7 @@ final class ChainWarmUps {
                 || !store.isWritable()
                 || loop.getNanoTime() - deadlineNanos >= 0;
     var _ =
-        WarmUp.runStandby(services, task, store, sample, isCancelled)
+        WarmUp.runStandby(services, job, task, store, sample, isCancelled)
             .whenComplete((_, failure) -> finishWarmUp(task, failure));
   }
 

@@ -1,8 +1,11 @@
 package dev.ebb.worker.standby;
 
 import dev.ebb.api.codec.Bytes;
+import dev.ebb.cluster.background.TransferQueue.Transfer;
+import dev.ebb.cluster.background.TransferQueue.Urgency;
 import dev.ebb.state.ChangeFeed;
 import java.io.IOException;
+import java.time.Duration;
 
 /**
  * Sends the chunks of one change feed, within the holder's window. A seed and hot rows wait for the
@@ -16,10 +19,16 @@ final class ChunkSender {
    */
   private static final long WINDOW_BYTES = 4L * CHUNK_BYTES;
 
+  /** A task that keeps reading cold entries would otherwise never be moved. */
+  private static final long HOT_ENTRY_TIMEOUT_NANOS = Duration.ofSeconds(3).toNanos();
+
   /** How the feed's chunks are paced. */
   enum Pace {
     STANDING,
-    /** The seed stays in the background, unless the owner is saturated. */
+    /**
+     * The entries that have become hot since the seed follow it. Both stay in the holder's
+     * background, and in the owner's unless that is saturated.
+     */
     MIGRATING,
     UNPACED,
     /** The task may write only half as fast as its deltas are sent. */
@@ -30,13 +39,14 @@ final class ChunkSender {
   private final StandbyLink link;
   private final long stream;
   private final ChangeFeed changes;
-  private final SeedPacer.Seed seed;
+  private final Transfer seed;
   private final Runnable onSeedStep;
   private Pace pace = Pace.STANDING;
   private long sentPosition;
   private long acknowledgedPosition = -1;
   private long lastCutNumber;
   private long maxBacklogBytes = Long.MAX_VALUE;
+  private long hotEntryDeadlineNanos;
   private boolean isAwaitingSeedStep;
   private boolean hasSeedStep;
 
@@ -52,12 +62,14 @@ final class ChunkSender {
     this.stream = stream;
     this.changes = changes;
     this.onSeedStep = onSeedStep;
-    seed = services.pacer().addSeed();
+    seed = services.worker().background().getTransfers().createTransfer(Urgency.STANDBY);
   }
 
   void setPace(Pace next) {
     pace = next;
-    seed.setMigrating(next != Pace.STANDING);
+    hotEntryDeadlineNanos = services.worker().loop().getNanoTime() + HOT_ENTRY_TIMEOUT_NANOS;
+    changes.setFollowingHotEntries(next == Pace.MIGRATING);
+    seed.setUrgency(next == Pace.STANDING ? Urgency.STANDBY : Urgency.MIGRATION);
     limitBacklog(next == Pace.THROTTLING ? changes.getBacklogBytes() : Long.MAX_VALUE);
   }
 
@@ -91,6 +103,12 @@ final class ChunkSender {
     return changes.getLastReadCut() > 0 && changes.getRemainingHotBytes() == 0;
   }
 
+  /** Returns whether a migration should wait for further hot entries to be sent. */
+  boolean isSendingHotEntries() {
+    return changes.getRemainingHotBytes() > 0
+        && services.worker().loop().getNanoTime() - hotEntryDeadlineNanos < 0;
+  }
+
   /** Returns whether the holder has opened the standby, and takes more bytes. */
   boolean isWindowOpen() {
     return acknowledgedPosition >= 0 && sentPosition - acknowledgedPosition < WINDOW_BYTES;
@@ -114,7 +132,7 @@ final class ChunkSender {
   boolean sendChunks(boolean areDeltasDue) throws IOException {
     while (isWindowOpen()) {
       boolean isSeed = changes.getLastReadCut() == 0 || !hasUnsentDeltas();
-      boolean isPaced = isSeed && isSeedPaced();
+      boolean isPaced = isSeed && (pace == Pace.STANDING || pace == Pace.MIGRATING);
       if (isSeed ? hasSentSeed() || (isPaced && !takeSeedStep()) : !maySendDeltas(areDeltasDue)) {
         return true;
       }
@@ -122,7 +140,9 @@ final class ChunkSender {
       if (rows.length() == 0) {
         return !hasUnsentDeltas();
       }
-      if (!isSeed) {
+      if (isSeed) {
+        seed.addBytes(rows.length());
+      } else {
         consumeBudget(rows.length());
       }
       sentPosition += rows.length();
@@ -140,11 +160,6 @@ final class ChunkSender {
     changes.close();
   }
 
-  private boolean isSeedPaced() {
-    return pace == Pace.STANDING
-        || (pace == Pace.MIGRATING && !services.isSaturated().getAsBoolean());
-  }
-
   private boolean maySendDeltas(boolean areDeltasDue) {
     return pace != Pace.STANDING || (areDeltasDue && services.budget().hasBytes());
   }
@@ -157,14 +172,13 @@ final class ChunkSender {
 
   /** Returns whether the pacer has granted a chunk, and otherwise asks for one. */
   private boolean takeSeedStep() {
-    if (hasSeedStep) {
+    if (hasSeedStep || (pace == Pace.MIGRATING && services.isSaturated().getAsBoolean())) {
       hasSeedStep = false;
       return true;
     }
     if (!isAwaitingSeedStep) {
       isAwaitingSeedStep = true;
       seed.submitStep(
-          Math.min(changes.getBacklogBytes() + changes.getRemainingHotBytes(), CHUNK_BYTES),
           () -> {
             isAwaitingSeedStep = false;
             hasSeedStep = true;

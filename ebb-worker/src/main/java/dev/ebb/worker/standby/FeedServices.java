@@ -12,7 +12,6 @@ import java.util.function.UnaryOperator;
  */
 record FeedServices(
     WorkerServices worker,
-    SeedPacer pacer,
     DeltaBudget budget,
     Demotions demotions,
     UnaryOperator<Bytes> compressor,

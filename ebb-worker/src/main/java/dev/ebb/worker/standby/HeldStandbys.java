@@ -140,7 +140,7 @@ final class HeldStandbys implements Receiver<StandbyMessage>, Standby.Holder {
       return;
     }
     if (!table.hasTaskOfChain(command.task().chain())) {
-      services.pacer().suspendSeeds(FIRST_TASK_DURATION);
+      worker.background().getTransfers().suspendTransfers(FIRST_TASK_DURATION);
     }
     table.claimNextEpoch(
         command.task(),
@@ -178,7 +178,7 @@ final class HeldStandbys implements Receiver<StandbyMessage>, Standby.Holder {
     if (previous != null) {
       previous.close("another stream has replaced it");
     }
-    var standby = new Standby(worker, this, connection, open, services.pacer().addSeed());
+    var standby = new Standby(worker, this, connection, open);
     standbys.put(task, standby);
     standbysByStream.put(new StreamKey(connection, open.stream()), standby);
     standby.start(open.isResumed() ? services.demotions().takeStore(open.source()) : null);

@@ -1,6 +1,8 @@
 package dev.ebb.worker.standby;
 
 import dev.ebb.api.codec.DecodingException;
+import dev.ebb.cluster.background.TransferQueue.Transfer;
+import dev.ebb.cluster.background.TransferQueue.Urgency;
 import dev.ebb.cluster.control.Route;
 import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.Connection;
@@ -30,8 +32,8 @@ final class Standby implements StandbyState.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(Standby.class);
   private static final Duration READY_POLL_INTERVAL = Duration.ofMillis(10);
 
-  /** The working set comes from the object store, which may be down. */
-  private static final long MAX_WORKING_SET_WAIT_NANOS = Duration.ofSeconds(5).toNanos();
+  /** The object store may be slow, or this worker may have no idle time. */
+  private static final long MAX_WORKING_SET_WAIT_NANOS = Duration.ofSeconds(15).toNanos();
 
   private static final Duration MAX_DEFERRAL = Duration.ofSeconds(1);
 
@@ -58,7 +60,7 @@ final class Standby implements StandbyState.Listener {
   private final Connection<StandbyMessage> connection;
   private final long stream;
   private final StandbyState state;
-  private final SeedPacer.Seed seed;
+  private final Transfer seed;
   private Cancellable deferral = () -> {};
   private Route source;
   private StandbyMessage.@Nullable Handover handover;
@@ -73,17 +75,22 @@ final class Standby implements StandbyState.Listener {
       WorkerServices worker,
       Holder holder,
       Connection<StandbyMessage> connection,
-      StandbyMessage.Open open,
-      SeedPacer.Seed seed) {
+      StandbyMessage.Open open) {
     this.worker = worker;
     this.holder = holder;
     this.connection = connection;
-    this.seed = seed;
+    seed = worker.background().getTransfers().createTransfer(Urgency.STANDBY);
     stream = open.stream();
     source = open.source();
     state =
         new StandbyState(
-            worker.loop(), worker.stateEngine(), source.task(), open.address(), open.base(), this);
+            worker.loop(),
+            worker.stateEngine(),
+            source.task(),
+            open.address(),
+            open.base(),
+            seed,
+            this);
   }
 
   /**
@@ -108,12 +115,7 @@ final class Standby implements StandbyState.Listener {
 
   /** Returns whether the standby has once had its seed, the hot rows and the working set. */
   boolean isReady() {
-    isReady =
-        isReady
-            || (isSeeded
-                && state.findAppliedCut() != null
-                && (!state.getStore().isLoadingWorkingSet()
-                    || worker.loop().getNanoTime() - workingSetDeadlineNanos >= 0));
+    isReady = isReady || (isSeeded && state.findAppliedCut() != null && !isAwaitingWorkingSet());
     return isReady;
   }
 
@@ -146,13 +148,14 @@ final class Standby implements StandbyState.Listener {
                   () -> !isClosed && state.findAppliedCut() != null);
       case StandbyMessage.Seeded _ -> {
         isSeeded = true;
-        workingSetDeadlineNanos = worker.loop().getNanoTime() + MAX_WORKING_SET_WAIT_NANOS;
+        restartWorkingSetWait();
       }
       case StandbyMessage.Uploaded uploaded ->
           state.addUploadedCheckpoint(uploaded.cutNumber(), uploaded.checkpoint());
       case StandbyMessage.Committed _ -> state.commitCheckpoint();
       case StandbyMessage.Offer _ -> {
         setOffered(true);
+        restartWorkingSetWait();
         answerOffer();
       }
       case StandbyMessage.Withdraw _ -> setOffered(false);
@@ -225,6 +228,15 @@ final class Standby implements StandbyState.Listener {
     close(reason);
   }
 
+  private void restartWorkingSetWait() {
+    workingSetDeadlineNanos = worker.loop().getNanoTime() + MAX_WORKING_SET_WAIT_NANOS;
+  }
+
+  private boolean isAwaitingWorkingSet() {
+    return state.getStore().isLoadingWorkingSet()
+        && worker.loop().getNanoTime() - workingSetDeadlineNanos < 0;
+  }
+
   private void releaseResources() {
     isClosed = true;
     state.close();
@@ -237,7 +249,7 @@ final class Standby implements StandbyState.Listener {
 
   private void setOffered(boolean isNowOffered) {
     isOffered = isNowOffered;
-    seed.setMigrating(isOffered);
+    seed.setUrgency(isOffered ? Urgency.MIGRATION : Urgency.STANDBY);
     state.setRequired(isOffered || handover != null);
     if (isOffered && acknowledgedPosition > 0) {
       sendAck(acknowledgedPosition); // A paced answer may still be waiting.
@@ -252,7 +264,11 @@ final class Standby implements StandbyState.Listener {
     }
     acknowledgedPosition = position;
     if (isPaced || (!isOffered && holder.isSaturated())) {
-      seed.submitStep(Math.min(byteCount, 2L * ChunkSender.CHUNK_BYTES), () -> sendAck(position));
+      seed.submitStep(
+          () -> {
+            seed.addBytes(Math.min(byteCount, 2L * ChunkSender.CHUNK_BYTES));
+            sendAck(position);
+          });
     } else {
       sendAck(position);
     }
@@ -270,7 +286,7 @@ final class Standby implements StandbyState.Listener {
     if (isClosed || !isOffered) {
       return;
     }
-    if (isReady()) {
+    if (isReady() && !isAwaitingWorkingSet()) {
       holder.whenWarm(this::sendReady);
     } else {
       worker.loop().schedule(READY_POLL_INTERVAL, this::answerOffer);

@@ -69,6 +69,7 @@ public final class StandbyFeed implements OwnedTask.CheckpointObserver {
   private boolean isCutRequested;
   private boolean isPolling;
   private boolean isSeeded;
+  private boolean isHolderReady;
   private @Nullable String closeReason;
 
   /**
@@ -121,6 +122,7 @@ public final class StandbyFeed implements OwnedTask.CheckpointObserver {
   /** Asks the holder to get ready for the task, and sends all deltas without delay from now on. */
   public void startMigration(Listener listener) {
     migration = listener;
+    isHolderReady = false;
     link.markBusy(this);
     if (closeReason != null) {
       listener.onClosed(closeReason);
@@ -279,7 +281,10 @@ public final class StandbyFeed implements OwnedTask.CheckpointObserver {
         sender.onAcknowledged(ack.position());
         advance();
       }
-      case StandbyMessage.Ready _ when migration != null && isSeeded -> migration.onReady();
+      case StandbyMessage.Ready _ when migration != null && isSeeded -> {
+        isHolderReady = true;
+        advance();
+      }
       case StandbyMessage.Resumed _ when migration != null -> migration.onResumed();
       case StandbyMessage.SampleRequest _ when isActive() ->
           Optional.ofNullable(ChainWarmUps.findSample(task))
@@ -387,6 +392,10 @@ public final class StandbyFeed implements OwnedTask.CheckpointObserver {
     if (!isSeeded && isActive() && sender.hasSentSeed()) {
       isSeeded = true;
       link.send(new StandbyMessage.Seeded(stream));
+    }
+    if (isHolderReady && migration != null && !getSender().isSendingHotEntries()) {
+      isHolderReady = false;
+      migration.onReady();
     }
     if (handover != null && cuts.isEmpty()) {
       link.send(handover);

@@ -3,6 +3,7 @@ package dev.ebb.worker.standby;
 import dev.ebb.api.codec.DecodingException;
 import dev.ebb.cluster.Address;
 import dev.ebb.cluster.TaskId;
+import dev.ebb.cluster.background.TransferQueue.Transfer;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.state.StandbyStore;
 import dev.ebb.state.TaskStore;
@@ -34,6 +35,7 @@ final class StandbyState {
   private final StateEngine engine;
   private final TaskId task;
   private final Address ownerAddress;
+  private final Transfer transfer;
   private final Listener listener;
   private final NavigableMap<Long, Cut> cuts = new TreeMap<>();
   private Capture base;
@@ -51,7 +53,9 @@ final class StandbyState {
       TaskId task,
       Address ownerAddress,
       Checkpoint base,
+      Transfer transfer,
       Listener listener) {
+    this.transfer = transfer;
     this.loop = loop;
     this.engine = engine;
     this.task = task;
@@ -63,7 +67,7 @@ final class StandbyState {
   /** Opens the store on the base. The engine would retry the runs of an earlier one forever. */
   void openStore() {
     opening.cancel(false);
-    awaitStore(engine.openStandby(task, base.checkpoint.state(), ownerAddress));
+    awaitStore(engine.openStandby(task, base.checkpoint.state(), ownerAddress, transfer));
   }
 
   /** Uses the store of the task's previous stay here, in place of {@link #openStore}. */

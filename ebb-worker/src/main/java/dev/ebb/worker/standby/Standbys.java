@@ -35,7 +35,6 @@ public final class Standbys implements AutoCloseable {
     var services =
         new FeedServices(
             worker,
-            new SeedPacer(loop, worker.background()),
             new DeltaBudget(worker.taskServices().versions().getCoreCount(), loop.getNanoTime()),
             new Demotions(worker),
             compressor,
@@ -43,11 +42,7 @@ public final class Standbys implements AutoCloseable {
     feeds = new StandbyFeeds(services, table);
     held =
         new HeldStandbys(
-            services,
-            feeds,
-            table,
-            warmUp,
-            new ChainWarmUps(worker.taskServices(), table, warmUp, onCorrupted));
+            services, feeds, table, warmUp, new ChainWarmUps(worker, table, warmUp, onCorrupted));
     table.setStandbys(held::promoteStandby);
     listener = worker.network().listen(StandbyMessage.PROTOCOL, loop, held);
   }

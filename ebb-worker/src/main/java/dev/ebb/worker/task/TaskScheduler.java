@@ -248,7 +248,7 @@ public final class TaskScheduler {
     onError.accept(task, error);
   }
 
-  private boolean hasRunnableTasks() {
+  public boolean hasRunnableTasks() {
     return !urgentTasks.isEmpty() || !otherTasks.isEmpty() || !replayingTasks.isEmpty();
   }
 }

@@ -1,6 +1,7 @@
 package dev.ebb.worker.task;
 
 import dev.ebb.cluster.TaskId;
+import dev.ebb.cluster.background.BackgroundJob;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.deploy.LoadedPipeline;
 import dev.ebb.runtime.graph.Speculation;
@@ -16,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -34,6 +36,9 @@ public final class WarmUp {
   /** Leaves most of the core to the compiler. */
   private static final int IDLE_TIME_FACTOR = 3;
 
+  /** A slice costs its own time, and at least as much again in the compilers. */
+  private static final long SLICE_COST_NANOS = 2 * TIME_SLICE_NANOS;
+
   /** The code of one chain, in one core's instance of the pipeline. */
   private record Code(int chain, int coreIndex) {}
 
@@ -46,11 +51,13 @@ public final class WarmUp {
       BooleanSupplier isCancelled) {}
 
   private final TaskServices services;
+  private final Executor sliceExecutor;
   private final Map<Code, Long> recordCounts = new HashMap<>();
   private final ArrayDeque<Job> jobs = new ArrayDeque<>();
   private final CompletableFuture<Void> completion = new CompletableFuture<>();
 
-  private WarmUp(TaskServices services) {
+  private WarmUp(TaskServices services, Executor sliceExecutor) {
+    this.sliceExecutor = sliceExecutor;
     this.services = services;
   }
 
@@ -63,7 +70,7 @@ public final class WarmUp {
       List<Task> tasks,
       LoadedPipeline candidate,
       BooleanSupplier isCancelled) {
-    var warmUp = new WarmUp(services);
+    var warmUp = new WarmUp(services, Runnable::run);
     for (Task task : tasks) {
       BlockSample sample = task.getSample();
       if (sample != null && task.isRunning()) {
@@ -81,15 +88,17 @@ public final class WarmUp {
   }
 
   /**
-   * Runs {@code sample} on the {@code store} of a standby, in each core's instance of its version.
+   * Runs {@code sample} on the {@code store} of a standby, in each core's instance of its version,
+   * as steps of {@code job}.
    */
   public static CompletableFuture<Void> runStandby(
       TaskServices services,
+      BackgroundJob job,
       TaskId task,
       TaskStore store,
       BlockSample sample,
       BooleanSupplier isCancelled) {
-    var warmUp = new WarmUp(services);
+    var warmUp = new WarmUp(services, slice -> job.submitStep(SLICE_COST_NANOS, slice));
     for (int coreIndex = 0; coreIndex < services.versions().getCoreCount(); coreIndex++) {
       Topology topology = services.versions().findTopology(sample.version(), coreIndex);
       if (topology != null && topology.graph().mayReadAhead()) {
@@ -122,8 +131,12 @@ public final class WarmUp {
             sample.block(),
             isCancelled));
     if (jobs.size() == 1) {
-      services.loop().schedule(Duration.ZERO, this::runTimeSlice);
+      scheduleTimeSlice(Duration.ZERO);
     }
+  }
+
+  private void scheduleTimeSlice(Duration delay) {
+    services.loop().schedule(delay, () -> sliceExecutor.execute(this::runTimeSlice));
   }
 
   private void runTimeSlice() {
@@ -165,7 +178,7 @@ public final class WarmUp {
       return;
     }
     long elapsedNanos = Math.max(loop.getNanoTime() - startNanos, TIME_SLICE_NANOS / 4);
-    loop.schedule(Duration.ofNanos(IDLE_TIME_FACTOR * elapsedNanos), this::runTimeSlice);
+    scheduleTimeSlice(Duration.ofNanos(IDLE_TIME_FACTOR * elapsedNanos));
   }
 
   private boolean isWarm(Job job) {

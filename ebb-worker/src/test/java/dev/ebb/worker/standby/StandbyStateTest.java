@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.ebb.cluster.Address;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.background.BackgroundScheduler;
+import dev.ebb.cluster.background.TransferQueue.Urgency;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.ObjectStore;
 import dev.ebb.simulation.Machine;
@@ -72,16 +73,24 @@ class StandbyStateTest implements StandbyState.Listener {
   /** The owner is down. */
   private StandbyState createState() {
     EventLoop loop = holder.getLoop();
+    var scheduler = new BackgroundScheduler(loop);
     var engine =
         new StateEngine(
             loop,
-            new BackgroundScheduler(loop),
+            scheduler,
             holder.getNetwork(),
             holder.getDisk("state"),
             createEmptyStore(),
             64 << 20);
     Address owner = simulation.addMachine("owner").getNetwork().getAddress();
-    return new StandbyState(loop, engine, new TaskId(0, 0), owner, DELETED_CHECKPOINT, this);
+    return new StandbyState(
+        loop,
+        engine,
+        new TaskId(0, 0),
+        owner,
+        DELETED_CHECKPOINT,
+        scheduler.getTransfers().createTransfer(Urgency.STANDBY),
+        this);
   }
 
   private ObjectStore createEmptyStore() {
