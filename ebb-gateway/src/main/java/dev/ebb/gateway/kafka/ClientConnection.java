@@ -26,8 +26,11 @@ import java.util.Deque;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.kafka.common.errors.InvalidRequestException;
+import org.apache.kafka.common.message.FindCoordinatorResponseData;
+import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -293,12 +296,6 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
       exchanges.getLast().interrupt();
     }
     var exchange = new PendingExchange(request.header(), request.version(), reservation);
-    // A client that has lost only its group's coordinator asks for nothing else.
-    if ((request.header().apiKey() == ApiKeys.METADATA
-            || request.header().apiKey() == ApiKeys.FIND_COORDINATOR)
-        && loop.getNanoTime() - openNanos > STARTUP_NANOS) {
-      observer.onMetadataRefresh(exchange.getClientHost(), exchange.getClientId());
-    }
     if (request.content().hasResponse()) {
       pacer.addRequest(request.content());
       exchanges.add(exchange);
@@ -324,6 +321,21 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
       role = newRole;
     }
     return isAdmitted;
+  }
+
+  /**
+   * A client that has lost only its group's coordinator asks for nothing else. One whose lookup is
+   * refused, as for a misspelled topic, repeats it for that reason.
+   */
+  private static boolean mayFollowTimeout(ApiMessage response) {
+    return switch (response) {
+      case MetadataResponseData metadata ->
+          metadata.topics().stream().allMatch(topic -> topic.errorCode() == Errors.NONE.code());
+      case FindCoordinatorResponseData lookup ->
+          lookup.errorCode() == Errors.NONE.code()
+              || lookup.errorCode() == Errors.COORDINATOR_NOT_AVAILABLE.code();
+      default -> false;
+    };
   }
 
   private int peekRequestSize() {
@@ -495,7 +507,11 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
       interruptAction = null;
       reservation.release();
       try {
-        responseFrame = ResponseEncoder.encodeResponse(header, version, factory.get());
+        ApiMessage response = factory.get();
+        if (mayFollowTimeout(response) && loop.getNanoTime() - openNanos > STARTUP_NANOS) {
+          observer.onMetadataRefresh(getClientHost(), getClientId());
+        }
+        responseFrame = ResponseEncoder.encodeResponse(header, version, response);
         bytesInFlight += responseFrame.remaining() - reservation.getSize();
         unsentBytes += responseFrame.remaining();
         budget.addResponseBytes(responseFrame.remaining());

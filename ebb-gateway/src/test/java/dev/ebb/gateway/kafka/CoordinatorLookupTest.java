@@ -5,10 +5,14 @@ import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
+import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -45,6 +49,27 @@ class CoordinatorLookupTest {
                 findCoordinator(client);
                 assertThat(cluster.refreshingHosts).contains("127.0.0.1");
               });
+    }
+  }
+
+  @Test
+  void reportsNoLookupThatNamesAnUnknownTopic() throws IOException {
+    var unknown =
+        new MetadataRequestData().setTopics(List.of(new MetadataRequestTopic().setName("inn")));
+    try (var mistaken = connectClient("librdkafka");
+        var later = connectClient("librdkafka")) {
+      await()
+          .until(
+              () -> {
+                later.call(new MetadataRequestData(), 12, MetadataResponseData.class);
+                return !cluster.refreshingHosts.isEmpty();
+              });
+      cluster.refreshingHosts.clear();
+
+      mistaken.call(unknown, 12, MetadataResponseData.class);
+      assertThat(cluster.refreshingHosts).isEmpty();
+      mistaken.call(new MetadataRequestData(), 12, MetadataResponseData.class);
+      assertThat(cluster.refreshingHosts).hasSize(1);
     }
   }
 
