@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine.ParseResult;
 
 class ConfigFileTest {
@@ -93,6 +94,14 @@ class ConfigFileTest {
     assertThatThrownBy(() -> expandArguments("id: 4\n\n" + line + "\n"))
         .isInstanceOf(ConfigurationException.class)
         .hasMessageContainingAll("ebb.yaml:3: ", expectedMessage);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"[", "{a: ", "- "})
+  void namesTheLineOfADeeplyNestedValue(String opening) {
+    assertThatThrownBy(() -> expandArguments("id: 4\nparam:\n  " + opening.repeat(200_000)))
+        .isInstanceOf(ConfigurationException.class)
+        .hasMessageContainingAll("ebb.yaml:3: ", "nested too deeply");
   }
 
   private List<String> expandArguments(String content, String... options) throws IOException {

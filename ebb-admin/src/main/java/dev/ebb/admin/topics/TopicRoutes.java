@@ -25,7 +25,12 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.cfg.CoercionAction;
+import tools.jackson.databind.cfg.CoercionInputShape;
+import tools.jackson.databind.cfg.MutableCoercionConfig;
+import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
+import tools.jackson.databind.type.LogicalType;
 import tools.jackson.databind.util.RawValue;
 
 /** The HTTP API of the topics and the state. docs/reference/topics.md describes it. */
@@ -58,6 +63,20 @@ public final class TopicRoutes {
   private static final int MAX_KEY_COUNT = 1000;
 
   private record KeyList(@Nullable List<@Nullable String> keys) {}
+
+  /** By default, 1.5 would become 1, 2 would become true, and an empty string null. */
+  private static final JsonMapper BODY_MAPPER =
+      Json.MAPPER
+          .rebuild()
+          .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+          .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
+          .withCoercionConfig(LogicalType.Integer, TopicRoutes::refuseEmptyStrings)
+          .withCoercionConfig(
+              LogicalType.Boolean,
+              config ->
+                  refuseEmptyStrings(
+                      config.setCoercion(CoercionInputShape.Integer, CoercionAction.Fail)))
+          .build();
 
   private final TopicClient client;
   private final Function<OperatorRequest, Response> leader;
@@ -112,18 +131,21 @@ public final class TopicRoutes {
   static <T> T parseBody(Request request, Class<T> type) throws IOException {
     byte[] body = request.readBody(Json.CONTENT_TYPE, MAX_JSON_BODY_BYTES);
     try {
-      T value =
-          Json.MAPPER
-              .readerFor(type)
-              .with(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
-              .readValue(body);
+      T value = BODY_MAPPER.readValue(body, type);
       if (value == null) {
         throw createInvalid("the body must be a JSON object");
       }
       return value;
     } catch (JacksonException e) {
-      throw createInvalid("the body is invalid: " + e.getOriginalMessage());
+      String field = e.getPath().isEmpty() ? null : e.getPath().getLast().getPropertyName();
+      throw createInvalid(
+          "the body is invalid%s: %s"
+              .formatted(field == null ? "" : " at '" + field + "'", e.getOriginalMessage()));
     }
+  }
+
+  private static void refuseEmptyStrings(MutableCoercionConfig config) {
+    config.setCoercion(CoercionInputShape.EmptyString, CoercionAction.Fail);
   }
 
   static RpcMessage.Topic getInputTopic(TopicClient client, String name) {

@@ -2,6 +2,7 @@ package dev.ebb.cli.config;
 
 import dev.ebb.cluster.io.ReadFailures;
 import dev.ebb.cluster.system.ConfigurationException;
+import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -12,6 +13,10 @@ import java.util.Map;
 import java.util.Optional;
 import org.snakeyaml.engine.v2.api.LoadSettings;
 import org.snakeyaml.engine.v2.api.lowlevel.Compose;
+import org.snakeyaml.engine.v2.api.lowlevel.Parse;
+import org.snakeyaml.engine.v2.events.CollectionEndEvent;
+import org.snakeyaml.engine.v2.events.CollectionStartEvent;
+import org.snakeyaml.engine.v2.events.Event;
 import org.snakeyaml.engine.v2.exceptions.Mark;
 import org.snakeyaml.engine.v2.exceptions.MarkedYamlEngineException;
 import org.snakeyaml.engine.v2.exceptions.YamlEngineException;
@@ -23,6 +28,8 @@ import org.snakeyaml.engine.v2.nodes.SequenceNode;
 
 /** Reads a YAML map. Scalars stay as they were typed, so that each option converts its own. */
 record ConfigFileReader(Path file) {
+  private static final int MAX_DEPTH = 100;
+
   List<Setting> readSettings() {
     return parseDocument().stream()
         .flatMap(root -> listEntries(root).entrySet().stream())
@@ -32,7 +39,13 @@ record ConfigFileReader(Path file) {
 
   private Optional<Node> parseDocument() {
     try (InputStream input = Files.newInputStream(file)) {
-      return new Compose(LoadSettings.builder().build()).composeInputStream(input);
+      LoadSettings settings = LoadSettings.builder().build();
+      // The file may be a pipe, which can be read only once.
+      var text = new BufferedInputStream(input);
+      text.mark(Integer.MAX_VALUE);
+      checkDepth(new Parse(settings).parseInputStream(text));
+      text.reset();
+      return new Compose(settings).composeInputStream(text);
     } catch (MarkedYamlEngineException failure) {
       // The exception's own message quotes the line, which may hold a secret.
       throw new ConfigurationException(
@@ -40,6 +53,19 @@ record ConfigFileReader(Path file) {
     } catch (IOException | YamlEngineException failure) {
       throw new ConfigurationException(
           "cannot read --config " + file + ": " + ReadFailures.describeCause(failure), failure);
+    }
+  }
+
+  /** The composer is recursive, and the parser is not. */
+  private void checkDepth(Iterable<Event> events) {
+    int depth = 0;
+    for (Event event : events) {
+      if (event instanceof CollectionEndEvent) {
+        depth--;
+      } else if (event instanceof CollectionStartEvent && ++depth > MAX_DEPTH) {
+        throw new ConfigurationException(
+            locate(event.getStartMark()) + ": a value is nested too deeply");
+      }
     }
   }
 
