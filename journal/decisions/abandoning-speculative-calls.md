@@ -47,4 +47,4 @@ then its reads no longer overlap. That throughput was not measured. 8,944 classe
 ## Limits
 
 - A loop within one method of the JDK, or in a method of over 16 KiB, has no check. The record timeout then applies as to a real call.
-- A deploy's comparison of keys is not abandoned, since that would make every worker fail over for a call that is only slow. Code that loops there ends its worker at the record timeout, and needs `--allow-key-change`.
+- A deploy's comparison of keys has [longer timeouts](../bugs/deploys/key-comparison-ends-worker.md).

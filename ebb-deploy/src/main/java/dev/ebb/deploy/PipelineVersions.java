@@ -43,6 +43,7 @@ public final class PipelineVersions {
   private final Map<Integer, Long> senderUseNanosByVersion = new HashMap<>();
   private final Set<Integer> unloadableVersions = ConcurrentHashMap.newKeySet();
   private final Set<Integer> abandonedVersions = new HashSet<>();
+  private final Set<Integer> unrepeatableChains = new HashSet<>();
   private final int coreCount;
   private Deployment current;
   private Set<Integer> promptSenders;
@@ -117,6 +118,15 @@ public final class PipelineVersions {
         .removeIf(entry -> releaseIfAbandoned(entry.getKey(), entry.getValue()));
   }
 
+  /** Records that {@code chain} of the current version has not returned from a repeated record. */
+  public void addUnrepeatableChain(int chain) {
+    unrepeatableChains.add(chain);
+  }
+
+  public boolean isUnrepeatable(int chain) {
+    return unrepeatableChains.contains(chain);
+  }
+
   /** Like {@link #findTopology}, for a version that no task of this worker needs to run. */
   public @Nullable Topology findSenderTopology(int version, int coreIndex) {
     senderUseNanosByVersion.put(version, loop.getNanoTime());
@@ -150,6 +160,7 @@ public final class PipelineVersions {
       return false;
     }
     current = deployment;
+    unrepeatableChains.clear();
     promptSenders = deployment.layout().findPromptSenders();
     if (candidate != null && candidate.deployment.equals(deployment)) {
       addLoad(deployment.getVersion(), candidate.result);

@@ -2,6 +2,7 @@ package dev.ebb.testkit;
 
 import dev.ebb.cluster.TaskId;
 import dev.ebb.runtime.async.CallDispatcher;
+import dev.ebb.runtime.async.OverdueCalls;
 import dev.ebb.runtime.operator.CallQueue;
 import dev.ebb.runtime.operator.CallResults;
 import dev.ebb.state.StateUnavailableException;
@@ -27,7 +28,7 @@ final class TestCalls {
     }
     CallDispatcher dispatcher =
         dispatchers.computeIfAbsent(
-            task, _ -> new CallDispatcher(Runnable::run, completions::release));
+            task, _ -> new CallDispatcher(Runnable::run, completions::release, new OverdueCalls()));
     dispatcher.setQueues(queues);
     while (true) {
       try {

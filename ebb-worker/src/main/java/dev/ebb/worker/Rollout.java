@@ -10,6 +10,7 @@ import dev.ebb.cluster.metadata.Command;
 import dev.ebb.cluster.metadata.Member;
 import dev.ebb.deploy.LoadedPipeline;
 import dev.ebb.deploy.PipelineVersions;
+import dev.ebb.runtime.graph.Speculation;
 import dev.ebb.runtime.operator.UserCode;
 import dev.ebb.worker.ownership.TaskTable;
 import dev.ebb.worker.ownership.WorkerServices;
@@ -25,6 +26,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,10 +50,17 @@ final class Rollout implements AutoCloseable {
   private final TaskTable table;
   private final Runnable onVersionChanged;
   private final Runnable closeWorker;
+  private final Supplier<Duration> longestCall;
   private final Cancellable steps;
   private @Nullable Candidate candidate;
 
-  Rollout(WorkerServices worker, TaskTable table, Runnable onVersionChanged, Runnable closeWorker) {
+  Rollout(
+      WorkerServices worker,
+      TaskTable table,
+      Runnable onVersionChanged,
+      Runnable closeWorker,
+      Supplier<Duration> longestCall) {
+    this.longestCall = longestCall;
     this.closeWorker = closeWorker;
     this.table = table;
     this.onVersionChanged = onVersionChanged;
@@ -101,7 +110,7 @@ final class Rollout implements AutoCloseable {
         next.mayChangeKeys()
             ? CompletableFuture.completedFuture(Optional.<KeyComparison.Mismatch>empty())
             : KeyComparison.findMismatch(
-                services, table::listTasks, loaded, () -> isReplaced(next)),
+                services, table::listTasks, loaded, longestCall.get(), () -> isReplaced(next)),
         mismatch ->
             mismatch.ifPresentOrElse(
                 found -> reportMismatch(next, found), () -> warmUpCandidate(next, loaded)));
@@ -118,7 +127,10 @@ final class Rollout implements AutoCloseable {
     }
   }
 
-  /** A worker whose stores the trial may have corrupted stops at once, and joins again. */
+  /**
+   * A worker stops at once, and joins again, if the trial may have corrupted its stores or the code
+   * that its tasks run.
+   */
   private <T extends @Nullable Object> void awaitTrial(
       Candidate next, CompletableFuture<T> trial, Consumer<T> onSuccess) {
     var _ =
@@ -126,12 +138,18 @@ final class Rollout implements AutoCloseable {
             (_, failure) -> {
               if (failure != null && TrialRun.hasCorruptedWorker(failure)) {
                 closeWorker.run();
+              } else if (failure != null && versions.discardAbandonedCode()) {
+                closeWorker.run();
+                fenceWorker();
               }
             });
     loop.whenComplete(
         trial,
         onSuccess,
         failure -> {
+          if (failure instanceof Speculation.AbandonedError && isReplaced(next)) {
+            return; // The next incarnation compares the keys again.
+          }
           CompletableFuture<Outcome> report = submitLoad(next, describeFailure(next, failure));
           if (TrialRun.hasCorruptedWorker(failure)) {
             loop.whenSucceeded(report, _ -> fenceWorker());
@@ -162,6 +180,11 @@ final class Rollout implements AutoCloseable {
 
   private static String describeFailure(Candidate failed, Throwable thrown) {
     int version = failed.deployment().getVersion();
+    if (thrown instanceof Speculation.AbandonedError) {
+      return ("refuses version %d: a recent record exceeded the record timeout or filled the heap;"
+              + " if that is only because the record was repeated, use --allow-key-change")
+          .formatted(version);
+    }
     // A user's exception may quote a whole file, and the report must fit in a Raft entry.
     Throwable failure = UserCode.copyFailure(thrown);
     LOG.warn("Cannot load version {} of the pipeline", version, failure);

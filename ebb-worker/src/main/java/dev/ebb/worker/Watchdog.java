@@ -59,6 +59,7 @@ final class Watchdog implements AutoCloseable {
   private final Cancellable checks;
   private volatile @Nullable Candidate candidate;
   private volatile boolean hasCallFailed;
+  private volatile Duration longestCall = Duration.ZERO;
   private @Nullable Progress progress;
   private double initialHeapUsage;
   private Duration blockedTime = Duration.ZERO;
@@ -82,6 +83,11 @@ final class Watchdog implements AutoCloseable {
   /** Shows that the worker reports an error itself, with the stack of its cause. */
   void recordCallFailure() {
     hasCallFailed = true;
+  }
+
+  /** Returns the longest time for which a real call has blocked this worker. */
+  Duration getLongestCall() {
+    return longestCall;
   }
 
   void setCandidate(@Nullable Candidate next) {
@@ -121,9 +127,13 @@ final class Watchdog implements AutoCloseable {
   }
 
   private void checkSpeculation() {
-    Duration timeout = Collections.min(List.of(Speculation.TIMEOUT, recordTimeout.dividedBy(2)));
-    if (blockedTime.compareTo(timeout) >= 0 || hasFilledHeap()) {
+    Duration maxTimeout =
+        Collections.max(
+            List.of(recordTimeout.minus(Speculation.TIMEOUT), recordTimeout.dividedBy(2)));
+    if (blockedTime.compareTo(maxTimeout) >= 0 || hasFilledHeap()) {
       Speculation.abandonAll();
+    } else {
+      Speculation.abandonOverdue(blockedTime);
     }
     openSession()
         .reportBlockingCall(
@@ -136,6 +146,7 @@ final class Watchdog implements AutoCloseable {
   }
 
   private void checkTurn(Turn turn) {
+    longestCall = Collections.max(List.of(longestCall, blockedTime));
     CallGuard guard = turn.guard();
     Duration timeout =
         recordTimeout.multipliedBy(guard.isRepeatingBlock() ? REPLAY_TIMEOUT_FACTOR : 1);

@@ -1,6 +1,7 @@
 package dev.ebb.worker;
 
 import dev.ebb.cluster.Address;
+import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.background.BackgroundScheduler;
 import dev.ebb.cluster.background.BackgroundScheduler.Foreground;
@@ -22,6 +23,7 @@ import dev.ebb.deploy.PipelineVersions;
 import dev.ebb.runtime.graph.Speculation;
 import dev.ebb.runtime.operator.UserCode;
 import dev.ebb.state.engine.StateEngine;
+import dev.ebb.worker.calls.OverdueCallRegistry;
 import dev.ebb.worker.external.ExternalValueCache;
 import dev.ebb.worker.format.Compression;
 import dev.ebb.worker.forwarding.ForwarderMonitor;
@@ -59,6 +61,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -165,13 +168,17 @@ public final class Worker implements AutoCloseable {
             ticker,
             taskServices.tracer());
     reporting = new AlignedTimer(loop, REPORT_INTERVAL, this::publishReport);
-    rollout = new Rollout(services, table, topicService::updateTopics, this::close);
+    rollout =
+        new Rollout(services, table, topicService::updateTopics, this::close, this::getLongestCall);
     rollout.followDeployment();
     RunningTasks runningTasks = taskServices.scheduler().getCores().getRunningTasks();
     watchdog = new Watchdog(environment, control, runningTasks);
     callSampler = new CallSampler(environment.systemLoop(), runningTasks);
     startTicksUnlessStandby();
     control.addListener(new ControlListener());
+    control.getDeployment().listTasks().stream()
+        .flatMap(task -> Stream.ofNullable(control.getRoute(task)))
+        .forEach(taskServices.overdueCalls()::recordRoute);
     control.getDeployment().listTasks().forEach(table::reconcile);
     control.sendReport(
         WorkerReport.createEmpty(versions.getCoreCount()), BilledUsage.ZERO, Map.of());
@@ -213,6 +220,7 @@ public final class Worker implements AutoCloseable {
     watermarks.close();
     groupCommit.close();
     services.taskServices().forwarderMonitor().close();
+    services.taskServices().overdueCalls().close();
     services.checkpointStore().close();
     services.stateEngine().close();
     services.background().close();
@@ -255,6 +263,8 @@ public final class Worker implements AutoCloseable {
             environment.batchDecoder(),
             new ExternalValueCache(loop, environment.objectStore(), !environment.isWarmUp()),
             !environment.isWarmUp(),
+            new OverdueCallRegistry(
+                loop, network, control.getSelf().getIncarnation(), this::findAddress),
             groupCommit,
             scheduler,
             new BufferLimits(),
@@ -286,6 +296,15 @@ public final class Worker implements AutoCloseable {
       return Foreground.RUNNABLE;
     }
     return table.isEmpty() ? Foreground.NO_TASKS : Foreground.IDLE;
+  }
+
+  private @Nullable Address findAddress(Incarnation peer) {
+    Member member = control.findLiveMember(peer);
+    return member == null ? null : member.descriptor().address();
+  }
+
+  private Duration getLongestCall() {
+    return watchdog.getLongestCall();
   }
 
   private void checkConnectivity() {
@@ -402,6 +421,7 @@ public final class Worker implements AutoCloseable {
     @Override
     public void onRoutesChanged(List<Route> routes) {
       for (Route route : routes) {
+        services.taskServices().overdueCalls().recordRoute(route);
         migrations.onRouteChanged(route);
         table.reconcile(route.task());
       }

@@ -162,11 +162,13 @@ class DeployTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The key check fires only the first four timers of each version",
-      withExceptions = AssertionError.class)
   void acceptsAVersionThatAddsAnEarlierTimerToFour() {
     verifyDeployOfReminders(List.of(3L, 7L, 14L, 30L), List.of(1L, 3L, 7L, 14L, 30L));
+  }
+
+  @Test
+  void acceptsAVersionThatRemovesTheFirstOfFiveTimers() {
+    verifyDeployOfReminders(List.of(1L, 3L, 7L, 14L, 30L), List.of(3L, 7L, 14L, 30L));
   }
 
   @Test

@@ -67,13 +67,9 @@ class WarmUpIT {
     try (var producer = createProducer();
         var sender = Executors.newSingleThreadScheduledExecutor()) {
       sender.scheduleWithFixedDelay(() -> sendLines(producer), 0, 50, TimeUnit.MILLISECONDS);
+      ebb.awaitLines("copies", "first", KEY_COUNT);
       ebb.runEbb(
-          "deploy",
-          "--pipeline=ordered",
-          jarOption,
-          "--param=version=2",
-          "--allow-key-change",
-          ebb.getUrlOption());
+          "deploy", "--pipeline=ordered", jarOption, "--param=version=2", ebb.getUrlOption());
       ebb.runEbb("scale", "3", ebb.getUrlOption());
       await()
           .atMost(EbbProcesses.TIMEOUT)

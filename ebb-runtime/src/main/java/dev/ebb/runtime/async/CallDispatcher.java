@@ -18,6 +18,7 @@ public final class CallDispatcher {
 
   private final Executor executor;
   private final Runnable onCompletion;
+  private final OverdueCalls overdue;
   private final List<StageCalls> stages = new ArrayList<>();
 
   /**
@@ -26,7 +27,8 @@ public final class CallDispatcher {
    * @param executor runs user code, which may block
    * @param onCompletion runs on any thread when a call has ended, and must lead to {@link #advance}
    */
-  public CallDispatcher(Executor executor, Runnable onCompletion) {
+  public CallDispatcher(Executor executor, Runnable onCompletion, OverdueCalls overdue) {
+    this.overdue = overdue;
     this.executor = executor;
     this.onCompletion = onCompletion;
   }
@@ -37,7 +39,10 @@ public final class CallDispatcher {
         || stages.isEmpty()
         || stages.getFirst().getQueue().getVersion() != queues.getFirst().getVersion()) {
       cancelCalls();
-      queues.forEach(queue -> stages.add(new StageCalls(queue, executor, onCompletion)));
+      for (CallQueue queue : queues) {
+        stages.add(new StageCalls(queue, executor, onCompletion, overdue));
+        overdue.setReturnAction(onCompletion);
+      }
     }
     for (int index = 0; index < queues.size(); index++) {
       stages.get(index).setQueue(queues.get(index));
@@ -63,7 +68,8 @@ public final class CallDispatcher {
 
   /** Returns whether a call has ended that {@link #advance} has not seen. */
   public boolean hasCompletions() {
-    return !stages.isEmpty() && stages.stream().anyMatch(StageCalls::hasCompletions);
+    return !stages.isEmpty()
+        && (overdue.hasReturnedCalls() || stages.stream().anyMatch(StageCalls::hasCompletions));
   }
 
   public boolean hasResults() {
@@ -89,7 +95,10 @@ public final class CallDispatcher {
   }
 
   public void cancelCalls() {
-    stages.forEach(StageCalls::cancelCalls);
+    for (StageCalls stage : stages) {
+      stage.cancelCalls();
+      overdue.setReturnAction(() -> {});
+    }
     stages.clear();
   }
 }

@@ -36,13 +36,9 @@ final class RunningCall {
     returned.complete(true);
   }
 
-  boolean hasReturned() {
-    return returned.isDone();
-  }
-
-  /** Runs {@code action} on any thread, once the function has returned. */
-  void whenReturned(Runnable action) {
-    var _ = returned.thenRun(action);
+  /** It completes once the function has returned. */
+  CompletableFuture<?> getReturn() {
+    return returned;
   }
 
   /** Runs the callbacks of the function's future, which may block. */

@@ -7,7 +7,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
@@ -48,20 +47,21 @@ final class StageCalls {
   private final Map<Integer, ArrayDeque<Call>> unreleasedByKeyHash = new HashMap<>();
   private final ArrayDeque<Call> released = new ArrayDeque<>();
 
-  /** The calls that have timed out, and whose function has not returned. */
-  private final List<RunningCall> overdue = new ArrayList<>();
+  private final OverdueCalls overdue;
 
   /** The calls of {@link #runningByIndex} that wait for an overdue one's return. */
   private final ArrayDeque<Call> unsubmitted = new ArrayDeque<>();
 
   private CallQueue queue;
+  private int overdueCount;
   private long nextIndex;
   private long retainedBytes;
   private long periodStartMs;
   private long periodStartCount;
   private long previousStartCount;
 
-  StageCalls(CallQueue queue, Executor executor, Runnable onCompletion) {
+  StageCalls(CallQueue queue, Executor executor, Runnable onCompletion, OverdueCalls overdue) {
+    this.overdue = overdue;
     this.queue = queue;
     this.executor = executor;
     this.onCompletion = onCompletion;
@@ -81,11 +81,11 @@ final class StageCalls {
     for (Result result = completions.poll(); result != null; result = completions.poll()) {
       finishCall(result);
     }
-    overdue.removeIf(RunningCall::hasReturned);
     while (getNextTimeoutMs() <= nowMs) {
       Map.Entry<Long, Call> oldest = runningByIndex.firstEntry();
       finishCall(Result.ofFailure(oldest.getKey(), timeOutCall(oldest.getValue())));
     }
+    overdueCount = overdue.countCalls(queue.getStageName(), nowMs);
     submitCalls();
   }
 
@@ -119,7 +119,7 @@ final class StageCalls {
   }
 
   boolean hasCompletions() {
-    return !completions.isEmpty() || overdue.stream().anyMatch(RunningCall::hasReturned);
+    return !completions.isEmpty();
   }
 
   /** Returns results until they have {@code maxBytes}. */
@@ -142,7 +142,10 @@ final class StageCalls {
   }
 
   void cancelCalls() {
-    runningByIndex.values().forEach(call -> executor.execute(call.running::cancel));
+    // The calls are submitted in order.
+    runningByIndex.values().stream()
+        .limit(runningByIndex.size() - unsubmitted.size())
+        .forEach(this::cancelCall);
     runningByIndex.clear();
     unsubmitted.clear();
   }
@@ -152,19 +155,20 @@ final class StageCalls {
     if (unsubmitted.remove(call)) {
       return new TimeoutException(
           "the call did not start within %d ms, since %d timed-out calls have not returned"
-              .formatted(timeoutMs, overdue.size()));
+              .formatted(timeoutMs, overdueCount));
     }
-    executor.execute(call.running::cancel);
-    if (!call.running.hasReturned()) {
-      overdue.add(call.running);
-      call.running.whenReturned(onCompletion);
-    }
+    cancelCall(call);
     return new TimeoutException("the call had no result after " + timeoutMs + " ms");
+  }
+
+  private void cancelCall(Call call) {
+    executor.execute(call.running::cancel);
+    overdue.addCall(queue.getStageName(), call.running, call.deadlineMs);
   }
 
   private void submitCalls() {
     while (!unsubmitted.isEmpty()
-        && runningByIndex.size() - unsubmitted.size() + overdue.size()
+        && runningByIndex.size() - unsubmitted.size() + overdueCount
             < queue.getOperation().capacity()) {
       executor.execute(unsubmitted.removeFirst().running::start);
     }
@@ -173,7 +177,7 @@ final class StageCalls {
   private boolean isSaturated() {
     int capacity = queue.getOperation().capacity();
     // If only overdue calls are left, records time out without a call, so the stage does not stall.
-    return runningByIndex.size() + (overdue.size() < capacity ? overdue.size() : 0) >= capacity
+    return runningByIndex.size() + (overdueCount < capacity ? overdueCount : 0) >= capacity
         || nextIndex - queue.getFirstIndex() >= MAX_INDEX_SPAN
         || retainedBytes >= MAX_RETAINED_BYTES;
   }

@@ -37,20 +37,29 @@ public final class Speculation implements AutoCloseable {
 
   private final List<StageGraph> graphs;
   private final Predicate<Thread> isParticipant;
+  private final Duration timeout;
   private volatile boolean isAbandoned;
 
-  private Speculation(List<StageGraph> graphs, Predicate<Thread> isParticipant) {
+  private Speculation(List<StageGraph> graphs, Predicate<Thread> isParticipant, Duration timeout) {
+    this.timeout = timeout;
     this.graphs = graphs;
     this.isParticipant = isParticipant;
   }
 
   /** Begins a speculation of the calling thread. */
   public static Speculation begin(StageGraph graph) {
-    return begin(List.of(graph), Thread.currentThread()::equals);
+    return begin(graph, TIMEOUT);
+  }
+
+  public static Speculation begin(StageGraph graph, Duration timeout) {
+    return register(new Speculation(List.of(graph), Thread.currentThread()::equals, timeout));
   }
 
   public static Speculation begin(List<StageGraph> graphs, Predicate<Thread> isParticipant) {
-    var speculation = new Speculation(graphs, isParticipant);
+    return register(new Speculation(graphs, isParticipant, TIMEOUT));
+  }
+
+  private static Speculation register(Speculation speculation) {
     RUNNING.add(speculation);
     return speculation;
   }
@@ -61,6 +70,13 @@ public final class Speculation implements AutoCloseable {
 
   public static void abandonAll() {
     RUNNING.forEach(Speculation::abandon);
+  }
+
+  /** Abandons the speculations whose timeout is no longer than {@code blockedTime}. */
+  public static void abandonOverdue(Duration blockedTime) {
+    RUNNING.stream()
+        .filter(each -> each.timeout.compareTo(blockedTime) <= 0)
+        .forEach(Speculation::abandon);
   }
 
   /** Only the code that the pipeline's class loader has rewritten calls this. */

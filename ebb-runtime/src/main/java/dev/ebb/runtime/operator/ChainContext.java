@@ -74,6 +74,8 @@ final class ChainContext {
   /** Receives each key that a selector returns, with the selector's edge. */
   @Nullable BiConsumer<Edge, Object> keyObserver;
 
+  @Nullable TracedTimers tracedTimers;
+
   final OriginPaths originPaths;
 
   final BoundedOutput output;

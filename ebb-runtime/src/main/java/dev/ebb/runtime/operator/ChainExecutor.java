@@ -161,6 +161,11 @@ public final class ChainExecutor {
     chain.keyObserver = observer;
   }
 
+  /** Lets each speculative call fire its key's timers, so that their keys are observed too. */
+  public void traceTimers(TracedTimers timers) {
+    chain.tracedTimers = timers;
+  }
+
   /** Passes a stage's name to {@code observer} whenever {@link #drain} has run it. */
   public void observeStages(Consumer<String> observer) {
     stageObserver = observer;

@@ -30,7 +30,6 @@ sealed class KeyedOperator extends Operator implements KeyedContext<Object, Obje
   /** Checkpoints and migrations wait for a block, so timers catch up only this far in one. */
   private static final int MAX_CATCH_UP_CALLS = 100_000;
 
-  private static final int MAX_TRACED_TIMERS = 4;
   private static final String PROCESSING_TIME_SUFFIX = "/processing-time";
 
   private final KeyedProcessFunction<Object, Object, Object> function;
@@ -97,8 +96,11 @@ sealed class KeyedOperator extends Operator implements KeyedContext<Object, Obje
     chain.state.rethrowMiss();
     if (chain.isSpeculative) {
       if (chain.isTracingKeys() && chain.topology.graph().feedsKeySelector(stage)) {
-        traceTimers(timers, function::onTimer);
-        traceTimers(processingTimeTimers, function::onProcessingTimeTimer);
+        traceTimers(timers, stage.name(), function::onTimer);
+        traceTimers(
+            processingTimeTimers,
+            stage.name() + PROCESSING_TIME_SUFFIX,
+            function::onProcessingTimeTimer);
       }
       keys.rollback();
     } else {
@@ -107,10 +109,16 @@ sealed class KeyedOperator extends Operator implements KeyedContext<Object, Obje
   }
 
   /** Fires the current key's first timers early, within a call that is undone. */
-  private void traceTimers(@Nullable StageTimers source, BiConsumer<Long, KeyedOperator> callback) {
+  private void traceTimers(
+      @Nullable StageTimers source, String queueName, BiConsumer<Long, KeyedOperator> callback) {
+    TracedTimers traced = chain.tracedTimers;
     try {
-      for (int count = 0; source != null && count < MAX_TRACED_TIMERS; count++) {
-        source.takeFirstTimer().ifPresent(timeMs -> callback.accept(timeMs, this));
+      for (int count = 0; source != null && traced != null; count++) {
+        OptionalLong timeMs = source.takeFirstTimer();
+        if (timeMs.isEmpty() || !traced.admitTimer(queueName, count, timeMs.getAsLong())) {
+          break;
+        }
+        callback.accept(timeMs.getAsLong(), this);
       }
     } catch (Exception | AssertionError _) {
       // A correct function may reject a timer that is not due.

@@ -21,8 +21,8 @@ class CallCapacityTest {
 
   @Test
   void countsATimedOutCallUntilItsFunctionHasReturned() {
-    var dispatcher = new CallDispatcher(actions::add, () -> wakeupCount++);
-    dispatcher.setQueues(List.of(new EndlessQueue()));
+    var dispatcher = new CallDispatcher(actions::add, () -> wakeupCount++, new OverdueCalls());
+    dispatcher.setQueues(List.of(new EndlessQueue(1)));
 
     for (long timeMs = 0; timeMs <= 10 * TIMEOUT_MS; timeMs += TIMEOUT_MS) {
       dispatcher.advance(Long.MAX_VALUE, timeMs);
@@ -37,7 +37,31 @@ class CallCapacityTest {
     assertThat(actions).hasSize(2 * CAPACITY);
   }
 
-  private static final class EndlessQueue implements CallQueue {
+  @Test
+  void countsTheCallsOfTheLastVersionOnceTheyHaveTimedOut() {
+    var dispatcher = new CallDispatcher(actions::add, () -> wakeupCount++, new OverdueCalls());
+    dispatcher.setQueues(List.of(new EndlessQueue(1)));
+    dispatcher.advance(Long.MAX_VALUE, 0);
+
+    dispatcher.setQueues(List.of(new EndlessQueue(2)));
+    dispatcher.advance(Long.MAX_VALUE, TIMEOUT_MS);
+
+    assertThat(actions).as("a function and a cancellation per call").hasSize(2 * CAPACITY);
+  }
+
+  @Test
+  void repeatsTheCallsOfTheLastVersionAtOnceBeforeTheirTimeout() {
+    var dispatcher = new CallDispatcher(actions::add, () -> wakeupCount++, new OverdueCalls());
+    dispatcher.setQueues(List.of(new EndlessQueue(1)));
+    dispatcher.advance(Long.MAX_VALUE, 0);
+
+    dispatcher.setQueues(List.of(new EndlessQueue(2)));
+    dispatcher.advance(Long.MAX_VALUE, TIMEOUT_MS - 1);
+
+    assertThat(actions).hasSize(3 * CAPACITY);
+  }
+
+  private record EndlessQueue(int version) implements CallQueue {
     @Override
     public String getStageName() {
       return "call";
@@ -50,7 +74,7 @@ class CallCapacityTest {
 
     @Override
     public int getVersion() {
-      return 1;
+      return version;
     }
 
     @Override

@@ -1,11 +1,14 @@
 package dev.ebb.worker.task;
 
 import dev.ebb.runtime.graph.Edge;
+import dev.ebb.runtime.graph.Speculation;
 import dev.ebb.runtime.graph.Topology;
 import dev.ebb.runtime.keyed.TaskState;
 import dev.ebb.runtime.operator.ChainExecutor;
+import dev.ebb.runtime.operator.TracedTimers;
 import dev.ebb.worker.format.Block;
 import dev.ebb.worker.input.BlockReader;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -22,7 +25,7 @@ final class KeyTracer {
   private final BlockReader reader;
   private Map<Integer, Set<String>> keysByLink = new TreeMap<>();
 
-  KeyTracer(Task task, Block block, Topology topology, TaskServices services) {
+  KeyTracer(Task task, Block block, Topology topology, TaskServices services, TracedTimers timers) {
     this.topology = topology;
     reader = new BlockReader(block, services.batchDecoder());
     TaskState state = task.createStateView();
@@ -30,6 +33,7 @@ final class KeyTracer {
     executor = ChainExecutor.createSpeculative(task.getId(), topology, state);
     executor.setExternalValues(services.externalValues());
     executor.observeKeys(this::addKey);
+    executor.traceTimers(timers);
     executor.beginBlock(block.number(), block.timeMs());
   }
 
@@ -37,11 +41,24 @@ final class KeyTracer {
     return reader.isAtEnd();
   }
 
-  /** Returns the text forms of the keys that the next record leads to, by their link's index. */
-  Map<Integer, Set<String>> traceRecord() {
+  /**
+   * Returns the text forms of the keys that the next record leads to, by their link's index.
+   *
+   * @throws Speculation.AbandonedError if a call was abandoned, also if it has caught that error
+   */
+  Map<Integer, Set<String>> traceRecord(Duration timeout) {
     keysByLink = new TreeMap<>();
-    reader.offerRecords(executor, 1);
-    executor.drain(() -> false);
+    try (var _ = Speculation.begin(topology.graph(), timeout)) {
+      reader.offerRecords(executor, 1);
+      executor.drain(() -> false);
+    } catch (Throwable e) {
+      if (!topology.graph().hasAbandonedCall() || TrialRun.hasCorruptedWorker(e)) {
+        throw e;
+      }
+    }
+    if (topology.graph().hasAbandonedCall()) {
+      throw new Speculation.AbandonedError();
+    }
     return keysByLink;
   }
 

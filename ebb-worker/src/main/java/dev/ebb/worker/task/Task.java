@@ -114,7 +114,7 @@ public final class Task implements AdmittingTask {
     externalValues = services.externalValues().createTaskView();
     binding =
         new ExecutorBinding(id, services, state, callGuard, changelog, snapshot.combineBuffers());
-    calls = new TaskCalls(services, lifecycle, inbox, store, binding);
+    calls = new TaskCalls(id, services, lifecycle, inbox, store, binding);
 
     admission =
         new Admission(

@@ -1,11 +1,14 @@
 package dev.ebb.worker.task;
 
+import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.runtime.async.CallDispatcher;
 import dev.ebb.runtime.operator.CallQueue;
 import dev.ebb.state.StateUnavailableException;
 import dev.ebb.state.TaskStore;
+import dev.ebb.worker.calls.HolderPolls;
+import dev.ebb.worker.calls.OverdueCallRegistry;
 import dev.ebb.worker.format.Input;
 import dev.ebb.worker.input.Inbox;
 import java.time.Duration;
@@ -25,12 +28,16 @@ final class TaskCalls {
   private final EventLoop loop;
   private final ExecutorBinding binding;
   private final boolean isEnabled;
+  private final TaskId task;
+  private final OverdueCallRegistry registry;
   private final CallDispatcher dispatcher;
   private final AtomicBoolean isAdvanceQueued = new AtomicBoolean();
   private @Nullable Cancellable timeoutTimer;
+  private @Nullable HolderPolls holderPolls;
   private boolean isWaitingForStore;
 
   TaskCalls(
+      TaskId task,
       TaskServices services,
       TaskLifecycle lifecycle,
       Inbox inbox,
@@ -42,7 +49,9 @@ final class TaskCalls {
     this.binding = binding;
     loop = services.loop();
     isEnabled = services.mayCallServices();
-    dispatcher = new CallDispatcher(this::runOffLoop, this::queueAdvance);
+    this.task = task;
+    registry = services.overdueCalls();
+    dispatcher = new CallDispatcher(this::runOffLoop, this::queueAdvance, registry.getCalls(task));
   }
 
   /** Starts the calls that can start, and collects the results. */
@@ -53,6 +62,12 @@ final class TaskCalls {
     }
     dispatcher.setQueues(queues);
     if (queues.isEmpty() || isWaitingForStore) {
+      return;
+    }
+    if (holderPolls == null) {
+      holderPolls = registry.pollHolders(task, this::queueAdvance);
+    }
+    if (holderPolls.isAwaitingAnswers()) {
       return;
     }
     try {
@@ -94,6 +109,9 @@ final class TaskCalls {
 
   void close() {
     dispatcher.cancelCalls();
+    if (holderPolls != null) {
+      holderPolls.close();
+    }
     if (timeoutTimer != null) {
       timeoutTimer.cancel();
     }

@@ -3,6 +3,7 @@ package dev.ebb.worker.task;
 import dev.ebb.cluster.control.RowRequest;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.deploy.PipelineVersions;
+import dev.ebb.worker.calls.OverdueCallRegistry;
 import dev.ebb.worker.external.ExternalValueCache;
 import dev.ebb.worker.forwarding.ForwarderMonitor;
 import dev.ebb.worker.output.Channel;
@@ -32,6 +33,7 @@ public record TaskServices(
     BatchDecoder batchDecoder,
     ExternalValueCache externalValues,
     boolean mayCallServices,
+    OverdueCallRegistry overdueCalls,
     GroupCommit groupCommit,
     TaskScheduler scheduler,
     BufferLimits limits,
