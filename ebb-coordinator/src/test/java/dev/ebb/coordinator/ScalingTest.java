@@ -47,12 +47,13 @@ class ScalingTest {
     source.abortsRemaining = 4;
     cluster.scale(4);
     cluster.waitForWorkers(4);
+    cluster.waitForStatus(90, each -> each.migrations().completed() == 18);
     assertThat(source.maxOutgoingCount).isEqualTo(6);
 
     cluster.scale(2);
     ClusterStatus status = cluster.waitForWorkers(2);
     assertThat(cluster.listRunningWorkers()).hasSize(2);
-    assertThat(status.migrations().completed()).isGreaterThanOrEqualTo(18);
+    assertThat(status.migrations().completed()).isEqualTo(18 + 12);
     assertThat(status.migrations().maxPauseMs()).isEqualTo(17);
   }
 

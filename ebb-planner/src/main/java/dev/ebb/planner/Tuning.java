@@ -132,8 +132,35 @@ public final class Tuning {
   /** A move must repay its price within this time, since differences between machines pass. */
   public static final double PAYBACK_SECONDS = 30;
 
-  /** The price of a move's pause, in worker-seconds. */
-  public static final double MOVE_PRICE = 1.5;
+  /** The price of the risk that a move's pause makes a window late, in worker-seconds. */
+  public static final double MOVE_PRICE = 2;
+
+  /** The CPU time of a move to a worker without the standby, per hot byte, the network included. */
+  public static final double COPY_NANOS_PER_BYTE = 30;
+
+  /** A task with a larger cache also holds cold rows, which a move does not copy. */
+  public static final long MAX_HOT_BYTES = 32 << 20;
+
+  /** The CPU time in which a worker compiles a further chain. */
+  public static final double COMPILATION_SECONDS = 2;
+
+  /** The price of a core-second that a move takes, which competes with records for the CPU. */
+  public static final double BURST_WEIGHT = 4;
+
+  /** The further price of moving a task again. It falls to 0 in {@link #MOVE_COOLDOWN_SECONDS}. */
+  public static final double REPEATED_MOVE_PRICE = 30;
+
+  /** The time after a move in which other tasks are moved first. */
+  public static final double MOVE_COOLDOWN_SECONDS = 60;
+
+  /** Fewer hosts per chain must repay their moves within this time. The count changes by then. */
+  public static final double STRUCTURE_PAYBACK_SECONDS = 180;
+
+  /** A repacking must have been worth its price for this long. */
+  public static final double REPACK_SECONDS = 15;
+
+  /** The most that better balance counts for in a repacking, as a fraction of the workers. */
+  public static final double MAX_REPACK_SAVING = 0.25;
 
   /** The workers that a search tries as sources or as targets, so that planning time is linear. */
   public static final int SEARCH_SAMPLE_SIZE = 24;

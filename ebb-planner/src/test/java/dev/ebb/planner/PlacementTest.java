@@ -17,7 +17,6 @@ import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
@@ -89,17 +88,21 @@ class PlacementTest {
     assertThat(fitMessageNanos(450_000)).isGreaterThan(1.5 * fitMessageNanos(110_000));
   }
 
-  @ParameterizedTest
-  @CsvSource({"false, false", "true, true"})
-  void missesTheLimitWithCostlyLinksOnlyIfTheModelOmitsThem(
-      boolean countsOnlyExecution, boolean isLate) {
-    var cluster = createEvenCluster(970_000);
-    cluster.replaceLeader(
-        countsOnlyExecution ? EnumSet.complementOf(EnumSet.of(CostTerm.EXECUTION)) : Set.of());
+  @Test
+  void holdsTheLimitWithLinksThatAloneSaturateAnEvenSpread() {
+    Run run = createEvenCluster(970_000).runAtRate(360, 207_000);
 
-    Run run = cluster.runAtRate(180, 207_000);
+    assertThat(run.skipSeconds(300).countLateWindows()).isZero();
+  }
 
-    assertThat(run.skipSeconds(120).countLateWindows() > 0).isEqualTo(isLate);
+  @Test
+  void fitsNoCostForAnOmittedTerm() {
+    var cluster = createEvenCluster(450_000);
+    cluster.replaceLeader(EnumSet.of(CostTerm.MESSAGES));
+
+    cluster.runAtRate(20, 207_000);
+
+    assertThat(cluster.getPlan().explanation().costs().messageNanos()).isZero();
   }
 
   /** Each of 36 workers that have every chain spends half its core on links. */
@@ -213,11 +216,11 @@ class PlacementTest {
   void passesNoSaturationOnFromTheTargetsOfMoves() {
     var cluster = createSteadyCluster(HEAVY, 8, 55_000);
     int taskCount = cluster.getWorker(3).listTasks().size();
-    var busyUntilSecond = new HashMap<>(Map.of(new NodeId(3), 6));
+    var busyUntilSecond = new HashMap<>(Map.of(new NodeId(3), 9));
     int moveCount = 0;
     int minTaskCount = taskCount;
 
-    for (int second = 0; second < 15; second++) {
+    for (int second = 0; second < 18; second++) {
       int now = second;
       cluster.workers.forEach(
           (node, worker) ->

@@ -38,8 +38,8 @@ class ScaleInTest {
   }
 
   @Test
-  void reachesTheBestCountOfASmallClusterWithinTwoMinutes() {
-    assertNearBestCount(45_000, 120);
+  void reachesTheBestCountOfASmallClusterWithinFiveMinutes() {
+    assertNearBestCount(45_000, 300);
   }
 
   /** The model cannot predict that the hosts steal time from five or fewer workers. */

@@ -38,16 +38,7 @@ class ScalingTest {
 
     assertThat(run.sumCoreHours()).isLessThan(3.4);
     assertThat(run.countLateWindows()).isZero();
-    // The next test is expected to fail, so it accepts any surplus.
-    assertThat(run.getFinalWorkerCount()).isLessThanOrEqualTo(4);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "the margins of a shared VM keep a worker",
-      withExceptions = AssertionError.class)
-  void endsTheDayAtTheMinimumOnSharedVms() {
-    assertThat(runDay(Platform.LOW_OVERHEAD).getFinalWorkerCount()).isEqualTo(3);
+    assertThat(run.getFinalWorkerCount()).isEqualTo(3);
   }
 
   @Test
@@ -76,19 +67,9 @@ class ScalingTest {
     Run run = runDoubling();
 
     // The new workers warm up for 8 s of this time.
-    assertThat(run.skipSeconds(SyntheticCluster.PROVISIONING_SECONDS + 25).countLateWindows())
+    assertThat(run.skipSeconds(SyntheticCluster.PROVISIONING_SECONDS + 20).countLateWindows())
         .isZero();
     assertThat(run.getFinalWorkerCount()).isBetween(9, 13);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "new workers warm up before they clear the backlog",
-      withExceptions = AssertionError.class)
-  void recoversFromADoubledRateWithinTwentySecondsOfTheProvisioningDelay() {
-    Run run = runDoubling().skipSeconds(SyntheticCluster.PROVISIONING_SECONDS + 20);
-
-    assertThat(run.countLateWindows()).isZero();
   }
 
   @Test

@@ -126,6 +126,7 @@ public final class CostBasedPlanner implements Planner {
         optimizer.solveProblem(
             new Optimizer.Problem(
                 present,
+                estimate.measurements(),
                 forecast,
                 burstForecaster.createOutlook(nowSeconds, leadSeconds),
                 snapshot,

@@ -100,8 +100,8 @@ final class Explainer {
   static CapacityEstimate estimateCapacity(Placement placement, double rate) {
     double sustainableRate = Math.min(rate, placement.computeMaxRate());
     Placement present = placement.copyAtRate(sustainableRate);
-    Placement best = Candidates.searchCount(present, present, placement.getTasks().size());
-    best = Candidates.searchCount(present, best, countMinBins(best));
+    Placement best = Candidates.searchLastingCount(present, present, placement.getTasks().size());
+    best = Candidates.searchLastingCount(present, best, countMinBins(best));
     var loads = new EnumMap<CostTerm, Double>(CostTerm.class);
     for (Bin bin : best.getBins()) {
       predictTerms(best, bin).forEach((term, load) -> loads.merge(term, load, Double::sum));

@@ -362,7 +362,9 @@ public final class Estimator {
                 shares[shard],
                 task.getFootprint(),
                 location,
-                snapshot.standbys().get(id)));
+                snapshot.standbys().get(id),
+                task.getCachedBytes(),
+                snapshot.migrations().containsKey(id) ? 0 : task.getSecondsSinceMove()));
       }
     }
     return profiles;

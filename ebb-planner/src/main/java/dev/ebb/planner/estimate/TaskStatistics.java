@@ -19,6 +19,8 @@ final class TaskStatistics {
   private long timestampMs;
   private long backlogRecords;
   private StateFootprint footprint = new StateFootprint(0, 0);
+  private long cachedBytes;
+  private double secondsSinceMove = Double.POSITIVE_INFINITY;
   private double offeredRate;
   private double admittedRate;
   private double arrivalRate;
@@ -72,6 +74,8 @@ final class TaskStatistics {
       secondsSinceAdmission = 0;
       timestampMs = report.ingressTimestampMs();
     }
+    secondsSinceMove = hasOtherReporter(observation.node()) ? 0 : secondsSinceMove + seconds;
+    cachedBytes = report.cachedBytes();
     reporter = observation.node();
     reportNanos = observation.arrivalNanos();
     backlogRecords = report.backlogRecords();
@@ -183,6 +187,14 @@ final class TaskStatistics {
   /** Returns the records that wait in the producers. */
   double countWaitingRecords() {
     return offeredRate * lagSeconds;
+  }
+
+  long getCachedBytes() {
+    return cachedBytes;
+  }
+
+  double getSecondsSinceMove() {
+    return secondsSinceMove;
   }
 
   StateFootprint getFootprint() {

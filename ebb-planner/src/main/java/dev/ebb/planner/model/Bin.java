@@ -62,6 +62,10 @@ public final class Bin {
     return Arrays.stream(chainWork).sum();
   }
 
+  public double getWork(int chain) {
+    return chainWork[chain];
+  }
+
   /** Returns the chain that causes most of the work. */
   public int findMainChain() {
     return IntStream.range(0, chainWork.length)

@@ -6,12 +6,13 @@ import dev.ebb.planner.Numerics;
 import dev.ebb.planner.Tuning;
 import dev.ebb.planner.Usage;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** An assignment of tasks to real or hypothetical workers, with the loads that it would cause. */
@@ -25,11 +26,19 @@ public final class Placement {
   /** For each chain, the number of bins that have a task of it. */
   private final int[] hostCounts;
 
+  private final BitSet usedChains = new BitSet();
+
   private Placement(LoadModel model, List<TaskProfile> tasks) {
     this.model = model;
     this.tasks = tasks;
     binsByTask = new Bin[tasks.size()];
     hostCounts = new int[model.getChains().size()];
+    for (TaskProfile task : tasks) {
+      if (model.getChains().get(task.getChain()).relativeRate() > 0
+          || task.footprint().liveBytes() > 0) {
+        usedChains.set(task.getChain());
+      }
+    }
   }
 
   /** Creates a placement in which each task is on the machine that {@code toNode} names, if any. */
@@ -57,21 +66,25 @@ public final class Placement {
   }
 
   /**
-   * Returns a copy in which to compare moves, at a rate that brings the mean load near the target.
-   * No move lowers a load that all workers share, and an imbalance is best removed before the rate
-   * rises.
+   * Returns a copy in which to compare moves, at a rate that brings the mean load of {@code
+   * binCount} bins near the target. No move lowers a load that all workers share, and an imbalance
+   * is best removed before the rate rises.
    */
-  public Placement copyNearTarget() {
+  public Placement copyNearTarget(int binCount) {
+    return copyNearTarget(binCount, Tuning.MAX_GROWTH);
+  }
+
+  /** Like {@link #copyNearTarget(int)}, with at most {@code maxGrowth} times the present rate. */
+  public Placement copyNearTarget(int binCount, double maxGrowth) {
     double targetLoad = model.getTargetLoad();
-    double meanLoad = predictMeanLoad();
+    double meanLoad = predictMeanLoad(binCount);
     double change =
         Math.clamp(meanLoad, targetLoad - 3 * Tuning.LOAD_TOLERANCE, targetLoad) - meanLoad;
-    double recordLoad = tasks.stream().mapToDouble(model::computeRecordWork).sum() / sumSpeeds();
+    double recordLoad =
+        tasks.stream().mapToDouble(model::computeRecordWork).sum() / estimateSpeed(binCount);
     double newRecordLoad =
         Math.clamp(
-            recordLoad + change,
-            Math.min(recordLoad, targetLoad / 2),
-            Tuning.MAX_GROWTH * recordLoad);
+            recordLoad + change, Math.min(recordLoad, targetLoad / 2), maxGrowth * recordLoad);
     return copyWithModel(
         model
             .scaleDemand(Numerics.divideOrZero(newRecordLoad, recordLoad))
@@ -108,6 +121,10 @@ public final class Placement {
     return bins.size();
   }
 
+  public int countHosts(int chain) {
+    return hostCounts[chain];
+  }
+
   public @Nullable Bin findBin(TaskProfile task) {
     return binsByTask[task.index()];
   }
@@ -118,7 +135,7 @@ public final class Placement {
 
   public Bin addBin(Machine machine) {
     var bin = new Bin(machine, hostCounts.length);
-    invalidateLinks();
+    invalidateLinksAtRelayThreshold();
     bins.add(bin);
     if (machine.node() != null) {
       binsByNode.put(machine.node(), bin);
@@ -131,7 +148,7 @@ public final class Placement {
     bin.listTasks().forEach(this::unassignTask);
     bins.remove(bin);
     binsByNode.remove(bin.getMachine().node());
-    invalidateLinks();
+    invalidateLinksAtRelayThreshold();
   }
 
   /** Moves {@code task} to {@code bin}. */
@@ -183,6 +200,20 @@ public final class Placement {
   public double predictMeanLoad() {
     return bins.stream().mapToDouble(bin -> predictLoad(bin) * bin.getMachine().speed()).sum()
         / sumSpeeds();
+  }
+
+  /**
+   * Returns the mean load if {@code binCount} bins like these shared all tasks, assigned or not.
+   */
+  public double predictMeanLoad(int binCount) {
+    double fixedLoad =
+        bins.stream()
+            .filter(bin -> !bin.isEmpty())
+            .mapToDouble(bin -> predictLoad(bin) - bin.getWork() / bin.getMachine().speed())
+            .average()
+            .orElse(0);
+    return fixedLoad
+        + tasks.stream().mapToDouble(model::computeWork).sum() / estimateSpeed(binCount);
   }
 
   public double predictPeakLoad() {
@@ -239,9 +270,36 @@ public final class Placement {
         || 2 * recordWork > tasks.stream().mapToDouble(model::computeWork).sum();
   }
 
-  /** Counts the pairs of a chain and a bin beyond those of chains that share only boundaries. */
+  /**
+   * Returns whether {@code chain} has had neither records nor state, as in a bulk load of an
+   * earlier chain. Its tasks stay spread, since one bin would hold them all until records arrive.
+   */
+  public boolean isUnused(int chain) {
+    return !usedChains.get(chain);
+  }
+
+  /** Counts the pairs of a used chain and a bin beyond those of chains that share boundaries. */
   public int countSurplusHosts() {
-    return Math.max(0, Arrays.stream(hostCounts).sum() - (bins.size() + hostCounts.length - 1));
+    return Math.max(0, -countSpareHosts());
+  }
+
+  /** Counts the further pairs that would be no surplus. It is negative if there is one. */
+  public int countSpareHosts() {
+    int splitCount =
+        IntStream.range(0, hostCounts.length)
+            .filter(chain -> !isUnused(chain))
+            .map(chain -> hostCounts[chain] - 1)
+            .sum();
+    return bins.size() - 1 - splitCount;
+  }
+
+  /** Returns what to expect of a new worker. */
+  public Machine createTypicalMachine() {
+    return Machine.createTypical(bins.stream().map(Bin::getMachine).toList());
+  }
+
+  private double estimateSpeed(int binCount) {
+    return sumSpeeds() * binCount / bins.size();
   }
 
   private static double findLargestWork(List<TaskProfile> tasks, LoadModel model) {
@@ -255,15 +313,22 @@ public final class Placement {
   private void changeHostCount(Bin bin, int chain, int change) {
     hostCounts[chain] += change;
     bin.cachedLinkCount = -1;
-    invalidateLinks();
+    // With more hosts, relays bound the links of all other bins.
+    if (hostCounts[chain] <= Relays.MAX_DIRECT_WORKERS) {
+      invalidateLinks();
+    }
+  }
+
+  private void invalidateLinksAtRelayThreshold() {
+    if (Math.abs(bins.size() - Relays.MAX_DIRECT_WORKERS) <= 1) {
+      invalidateLinks();
+    }
   }
 
   private void invalidateLinks() {
-    if (!isRelayed()) {
-      for (Bin bin : bins) {
-        bin.cachedLinkCount = -1;
-        bin.cachedLoad = Double.NaN;
-      }
+    for (Bin bin : bins) {
+      bin.cachedLinkCount = -1;
+      bin.cachedLoad = Double.NaN;
     }
   }
 }

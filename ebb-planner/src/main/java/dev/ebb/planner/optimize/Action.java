@@ -1,9 +1,7 @@
 package dev.ebb.planner.optimize;
 
-/** The alternatives to keeping the count and the placement. */
+/** The changes of the worker count. */
 public enum Action {
-  REBALANCE,
-  REPACK,
   SCALE_OUT,
   SCALE_IN,
   UNDO_SCALE_IN,

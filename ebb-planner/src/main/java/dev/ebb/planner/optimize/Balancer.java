@@ -13,11 +13,15 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
- * Local search: moves single tasks between the hosts of their chain, where that improves the {@link
- * Objective} most.
+ * Local search: moves single tasks where that improves the {@link Objective} most. A task goes to
+ * its standby or to a host of its chain, unless those are clearly too busy.
  */
 final class Balancer {
-  private static final double COLD_CHAIN_PRICE = Tuning.SURPLUS_HOST_PRICE * Tuning.WARM_UP_SECONDS;
+  private static final double SURPLUS_HOST_PRICE =
+      Tuning.SURPLUS_HOST_PRICE * Tuning.PAYBACK_SECONDS;
+
+  /** Ranks a bin without space for a task after all that have it. */
+  private static final double FULL_BIN_LOAD = 1e6;
 
   /** A possible move, and what it gains in worker-seconds. */
   private record Move(TaskProfile task, Bin target, double gain) {}
@@ -54,7 +58,8 @@ final class Balancer {
     }
   }
 
-  private void unloadBin(Bin source) {
+  /** Makes the moves from {@code source} that repay their price, the best first. */
+  void unloadBin(Bin source) {
     if (Tuning.PAYBACK_SECONDS * Objective.sumRisks(placement, List.of(source))
         < Tuning.MOVE_PRICE) {
       return;
@@ -79,9 +84,10 @@ final class Balancer {
   }
 
   private Optional<Move> findGainfulMove(TaskProfile task) {
-    return findLeastLoadedHost(task)
+    return streamTargets(task)
         .filter(target -> isPromising(task, target))
         .map(target -> evaluateMove(task, target))
+        .max(Comparator.comparingDouble(Move::gain))
         .filter(move -> move.gain() > 0);
   }
 
@@ -90,16 +96,14 @@ final class Balancer {
     Bin source = Objects.requireNonNull(placement.findBin(task));
     double work = placement.getModel().computeWork(task);
     double gain = -Tuning.PAYBACK_SECONDS * (priceWork(source, -work) + priceWork(target, work));
-    double price = task.isLocatedOn(source) ? Tuning.MOVE_PRICE : 0;
+    double price = priceMove(task, target) - MovePrices.priceMove(task, source);
     double gap =
         placement.predictPlanningLoad(source)
             - placement.predictPlanningLoad(target)
             - work / target.getMachine().speed();
-    boolean mayRemoveLinks = source.countTasks(task.getChain()) == 1;
     return source.countTasks() > 1
         && target.hasSpaceFor(task)
         && ((gain > price && gap > Tuning.LOAD_TOLERANCE)
-            || mayRemoveLinks
             || source.getStorageUse() > Tuning.TARGET_STORAGE_USE);
   }
 
@@ -109,13 +113,25 @@ final class Balancer {
         - Objective.priceLoad(placement, load);
   }
 
-  /** Tries the least loaded bin that has the task's chain, and the least loaded of all. */
   private Move findBestAssignment(TaskProfile task) {
-    return Stream.of(findLeastLoadedHost(task), findLeastLoaded(task, placement.getBins()))
-        .flatMap(Optional::stream)
+    return streamTargets(task)
         .map(target -> evaluateMove(task, target))
-        .max(Comparator.comparingDouble(Move::gain))
+        .max(
+            Comparator.<Move, Boolean>comparing(move -> move.target().hasSpaceFor(task))
+                .thenComparingDouble(Move::gain))
         .orElseThrow();
+  }
+
+  /** Returns the task's location and standby, and the least loaded of its chain's and all bins. */
+  private Stream<Bin> streamTargets(TaskProfile task) {
+    return Stream.of(
+            Optional.ofNullable(placement.findBin(task.location())),
+            Optional.ofNullable(placement.findBin(task.standby())),
+            findLeastLoadedHost(task),
+            findLeastLoaded(task, placement.getBins()))
+        .flatMap(Optional::stream)
+        .filter(target -> !target.equals(placement.findBin(task)))
+        .distinct();
   }
 
   private Optional<Bin> findLeastLoadedHost(TaskProfile task) {
@@ -132,6 +148,7 @@ final class Balancer {
       Bin bin = bins.get(Math.floorMod(sampleIndex++, bins.size()));
       if (!bin.equals(source)) {
         double use = Objective.computeUse(placement, bin) + work / bin.getMachine().speed();
+        use += bin.hasSpaceFor(task) ? 0 : FULL_BIN_LOAD;
         if (use < lowestUse) {
           best = bin;
           lowestUse = use;
@@ -150,19 +167,38 @@ final class Balancer {
         changesLinks && !placement.isRelayed()
             ? placement.getBins()
             : source == null ? List.of(target) : List.of(source, target);
-    double gain = computeCost(task, affectedBins) - (isChainCold ? COLD_CHAIN_PRICE : 0);
+    double price =
+        priceMove(task, target) - (source == null ? 0 : MovePrices.priceMove(task, source));
+    double saving = Objective.sumRisks(placement, affectedBins);
     placement.assignTask(task, target);
-    gain -= computeCost(task, affectedBins);
+    saving -= Objective.sumRisks(placement, affectedBins);
     if (source == null) {
       placement.unassignTask(task);
     } else {
       placement.assignTask(task, source);
     }
-    return new Move(task, target, gain);
+    return new Move(task, target, Tuning.PAYBACK_SECONDS * saving - price);
   }
 
-  private double computeCost(TaskProfile task, List<Bin> bins) {
-    return Tuning.PAYBACK_SECONDS * Objective.sumRisks(placement, bins)
-        + Objective.priceMove(placement, task);
+  private double priceMove(TaskProfile task, Bin target) {
+    double price = MovePrices.priceMove(task, target);
+    if (target.isEmpty() || target.hostsChain(task.getChain()) || task.isLocatedOn(target)) {
+      return price;
+    }
+    // After a failure, it matters more that many workers share the recovery.
+    if (task.location() == null) {
+      return price + SURPLUS_HOST_PRICE;
+    }
+    // A new worker has yet to compile its first chain, and its speed is not known.
+    if (target.listTasks().stream().noneMatch(each -> each.hasSettledOn(target))) {
+      return price + Tuning.REPEATED_MOVE_PRICE;
+    }
+    double hostPrice =
+        MovePrices.COLD_CHAIN_PRICE + (placement.countSpareHosts() > 0 ? 0 : SURPLUS_HOST_PRICE);
+    // The further tasks of a released worker that fit into the target share that price.
+    double room = placement.getModel().getTargetLoad() - placement.predictPlanningLoad(target);
+    double load = placement.getModel().computeWork(task) / target.getMachine().speed();
+    boolean isShared = placement.findBin(task) == null && room > load;
+    return price + hostPrice * (isShared ? load / room : 1);
   }
 }

@@ -1,23 +1,14 @@
 package dev.ebb.planner.optimize;
 
-import dev.ebb.planner.Tuning;
 import dev.ebb.planner.model.Placement;
 
 /** An {@code action} that would turn the placement {@code before} into {@code after}. */
 public record Candidate(Action action, Placement before, Placement after) {
   /** Returns the worker-seconds that the action saves per second. */
   double computeSaving() {
-    double saving = Objective.sumRisks(before) - Objective.sumRisks(after);
-    return switch (action) {
-      case REBALANCE -> saving;
-      case SCALE_OUT, SCALE_IN, UNDO_SCALE_IN, AWAIT_BURST ->
-          Objective.computeCost(before) - Objective.computeCost(after);
-      case SWAP -> (sumLoads(before) - sumLoads(after)) / after.getModel().getTargetLoad();
-      case REPACK ->
-          saving
-              + Tuning.SURPLUS_HOST_PRICE
-                  * (before.countSurplusHosts() - after.countSurplusHosts());
-    };
+    return action == Action.SWAP
+        ? (sumLoads(before) - sumLoads(after)) / after.getModel().getTargetLoad()
+        : Objective.computeCost(before) - Objective.computeCost(after);
   }
 
   /**
@@ -26,7 +17,7 @@ public record Candidate(Action action, Placement before, Placement after) {
    */
   double computePrice(double leadSeconds) {
     int workerCount = action == Action.SWAP ? 1 : Math.abs(after.countBins() - before.countBins());
-    return workerCount * leadSeconds + Objective.priceMoves(after) - Objective.priceMoves(before);
+    return workerCount * leadSeconds + MovePrices.priceMoves(after) - MovePrices.priceMoves(before);
   }
 
   private static double sumLoads(Placement placement) {

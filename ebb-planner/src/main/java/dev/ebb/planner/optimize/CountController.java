@@ -88,7 +88,7 @@ final class CountController {
         Math.max(
             problem.minCount(),
             Math.max(bursts.keptCount(), scaleInGuard.computeMinCount(problem)));
-    if (workerCount <= minCount || !problem.mayScaleIn() || problem.isDraining()) {
+    if (workerCount <= minCount || !problem.mayScaleIn() || problem.isMoving()) {
       surplusSeconds = Math.max(0, surplusSeconds - problem.elapsedSeconds());
       return Optional.empty();
     }

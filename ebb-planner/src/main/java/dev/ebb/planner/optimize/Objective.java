@@ -3,7 +3,6 @@ package dev.ebb.planner.optimize;
 import dev.ebb.planner.Tuning;
 import dev.ebb.planner.model.Bin;
 import dev.ebb.planner.model.Placement;
-import dev.ebb.planner.model.TaskProfile;
 import java.util.List;
 
 /** What the planner minimizes: worker-seconds, plus a price for the risk of late outputs. */
@@ -31,12 +30,22 @@ public final class Objective {
         .anyMatch(bin -> computeUse(placement, bin) > placement.getModel().getTargetLoad());
   }
 
+  /**
+   * Returns whether the workers together exceed the target load, or tasks arrive at one that is
+   * then clearly above it, or whose disk or memory is then too full.
+   */
   static boolean isOverloaded(Placement placement) {
-    return placement.getBins().stream()
-            .mapToDouble(bin -> predictDivisibleLoad(placement, bin))
-            .sum()
-        > placement.countBins()
-            * (placement.getModel().getTargetLoad() + Tuning.LOAD_TOLERANCE / 2);
+    double targetLoad = placement.getModel().getTargetLoad();
+    double totalLoad =
+        placement.getBins().stream().mapToDouble(bin -> predictDivisibleLoad(placement, bin)).sum();
+    return totalLoad > placement.countBins() * (targetLoad + Tuning.LOAD_TOLERANCE / 2)
+        || placement.getBins().stream()
+            .filter(bin -> bin.listTasks().stream().anyMatch(task -> !task.isLocatedOn(bin)))
+            .anyMatch(
+                bin ->
+                    getPricedStorageUse(bin) > 0
+                        || predictDivisibleLoad(placement, bin)
+                            > targetLoad + 1.5 * Tuning.LOAD_TOLERANCE);
   }
 
   static double sumRisks(Placement placement) {
@@ -57,37 +66,15 @@ public final class Objective {
   }
 
   /** A disk or a memory that is fuller than its target is priced like a CPU that is as busy. */
-  private static double getPricedStorageUse(Bin bin) {
+  static double getPricedStorageUse(Bin bin) {
     return bin.getStorageUse() > Tuning.TARGET_STORAGE_USE ? bin.getStorageUse() : 0;
   }
 
   /** One task fills at most one worker, however far it exceeds the target load. */
-  private static double predictDivisibleLoad(Placement placement, Bin bin) {
+  static double predictDivisibleLoad(Placement placement, Bin bin) {
     double load = placement.predictPlanningLoad(bin);
     double targetLoad = placement.getModel().getTargetLoad();
     return load > targetLoad && placement.isIndivisible(bin) ? targetLoad : load;
-  }
-
-  /** Returns the price of all moves that {@code placement} needs, in worker-seconds. */
-  static double priceMoves(Placement placement) {
-    return placement.getTasks().stream().mapToDouble(task -> priceMove(placement, task)).sum();
-  }
-
-  /** Returns the price of getting {@code task} to its bin: its pause, and the load of its copy. */
-  static double priceMove(Placement placement, TaskProfile task) {
-    Bin bin = placement.findBin(task);
-    if (bin == null || task.isLocatedOn(bin)) {
-      return 0;
-    }
-    if (task.hasStandbyOn(bin)) {
-      return Tuning.MOVE_PRICE;
-    }
-    double load = placement.predictPlanningLoad(bin);
-    double copyLoad =
-        Tuning.MOVE_OVERHEAD * placement.getModel().computeWork(task) / bin.getMachine().speed();
-    return Tuning.MOVE_PRICE
-        + Tuning.MOVE_SECONDS
-            * (copyLoad + priceLoad(placement, load + copyLoad) - priceLoad(placement, load));
   }
 
   /**

@@ -4,13 +4,14 @@ import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.planner.ClusterSnapshot;
 import dev.ebb.planner.WorkerSlot;
+import dev.ebb.planner.estimate.Estimate;
 import dev.ebb.planner.forecast.BurstForecaster;
 import dev.ebb.planner.forecast.Forecast;
 import dev.ebb.planner.model.Bin;
 import dev.ebb.planner.model.Placement;
 import dev.ebb.planner.model.TaskProfile;
-import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,7 @@ public final class Optimizer {
    * The input of one round.
    *
    * @param present the running workers, with each task at its location
+   * @param measurements the latest of each worker that has reported
    * @param isCompiling whether the measured costs will still fall
    * @param isOverloaded whether work that can be divided saturates a worker
    * @param leadSeconds the time from requesting a worker until it helps
@@ -29,6 +31,7 @@ public final class Optimizer {
    */
   public record Problem(
       Placement present,
+      Map<NodeId, Estimate.Measurement> measurements,
       Forecast forecast,
       BurstForecaster.Outlook bursts,
       ClusterSnapshot snapshot,
@@ -39,10 +42,12 @@ public final class Optimizer {
       boolean isOverloaded,
       double leadSeconds,
       double elapsedSeconds) {
-    /** Returns whether a worker that an earlier round has released still has tasks. */
-    boolean isDraining() {
-      return snapshot.workers().stream()
-          .anyMatch(slot -> slot.isDraining() && snapshot.placement().containsValue(slot.node()));
+    /** Returns whether tasks are migrating, or a worker that has been released still has some. */
+    boolean isMoving() {
+      return !snapshot.migrations().isEmpty()
+          || snapshot.workers().stream()
+              .anyMatch(
+                  slot -> slot.isDraining() && snapshot.placement().containsValue(slot.node()));
     }
   }
 
@@ -54,13 +59,20 @@ public final class Optimizer {
    */
   public record Solution(int workerCount, Placement placement, @Nullable Candidate scaling) {}
 
-  private record Move(NodeId source, NodeId target) {}
+  /** {@code isDrain} is whether the reason for the move is that {@code source} is released. */
+  private record Move(NodeId source, NodeId target, boolean isDrain) {}
 
-  private final RegretLedger placementLedger = new RegretLedger();
+  private final Rebalancer rebalancer = new Rebalancer();
   private final CountController countController = new CountController();
 
-  /** The moves that are intended and have not started. */
+  /** The moves that are intended and have not ended. */
   private final Map<TaskId, Move> pendingMoves = new HashMap<>();
+
+  /** The workers that the latest plan releases, and that have not started to drain. */
+  private List<NodeId> releasedNodes = List.of();
+
+  /** Whether the latest change of the count added a worker that is to replace a slow one. */
+  private boolean isSwapping;
 
   private boolean hasMeasurements;
   private int workerCount;
@@ -72,12 +84,16 @@ public final class Optimizer {
           Math.max(
               workerCount, snapshot.listActiveWorkers().size() + snapshot.startingWorkerCount());
     }
-    workerCount = Math.clamp(workerCount, problem.minCount(), problem.maxCount());
-    Placement located = locateTasks(problem);
-    if (located.countBins() == 0) {
-      return new Solution(workerCount, located, null);
+    if (isSwapping && snapshot.listActiveWorkers().size() >= workerCount) {
+      isSwapping = false;
+      workerCount--;
     }
-    Placement placement = restorePlacement(located);
+    workerCount = Math.clamp(workerCount, problem.minCount(), problem.maxCount());
+    Placement placement = restorePlacement(problem);
+    if (placement.countBins() == 0) {
+      return new Solution(workerCount, placement, null);
+    }
+    placement = fillNewWorkers(assignAllTasks(placement), problem);
     Candidate scaling = null;
     if (problem.elapsedSeconds() > 0) {
       hasMeasurements = true;
@@ -88,54 +104,79 @@ public final class Optimizer {
         placement = improvePlacement(placement, problem);
       }
       scaling =
-          countController.selectScaling(problem, workerCount, located, placement).orElse(null);
+          countController.selectScaling(problem, workerCount, placement, placement).orElse(null);
     }
     if (scaling != null) {
-      workerCount = scaling.after().countBins() + (scaling.action() == Action.SWAP ? 1 : 0);
+      isSwapping = scaling.action() == Action.SWAP;
+      workerCount = scaling.after().countBins() + (isSwapping ? 1 : 0);
       if (workerCount < placement.countBins()) {
         placement = scaling.after().copyWithModel(placement.getModel());
       }
     }
-    recordPendingMoves(placement);
+    recordPlacement(placement, snapshot);
     return new Solution(workerCount, placement, scaling);
   }
 
-  /** Returns the active workers up to the intended count, with the tasks that are located there. */
-  private Placement locateTasks(Problem problem) {
-    Placement located = problem.present().copyAtRate(problem.forecast().placementRate());
-    problem.snapshot().workers().stream()
-        .filter(WorkerSlot::isDraining)
-        .forEach(slot -> located.removeBin(Objects.requireNonNull(located.findBin(slot.node()))));
-    Candidates.setBinCount(located, Math.min(located.countBins(), workerCount));
-    return located;
-  }
-
-  /**
-   * Returns the intended placement, in which every task has a worker and every worker has tasks.
-   */
-  private Placement restorePlacement(Placement located) {
-    Placement placement = located.copy();
+  /** Returns the workers that stay, with the tasks that the earlier rounds intended for them. */
+  private Placement restorePlacement(Problem problem) {
+    Placement placement = problem.present().copyAtRate(problem.forecast().placementRate());
+    for (WorkerSlot slot : problem.snapshot().workers()) {
+      if (slot.isDraining()) {
+        placement.removeBin(Objects.requireNonNull(placement.findBin(slot.node())));
+      }
+    }
+    for (NodeId node : releasedNodes) {
+      Bin bin = placement.findBin(node);
+      if (bin != null && placement.countBins() > workerCount) {
+        placement.removeBin(bin);
+      }
+    }
     for (TaskProfile task : placement.getTasks()) {
       Move move = pendingMoves.get(task.id());
-      Bin target =
-          move != null && move.source().equals(task.location())
-              ? placement.findBin(move.target())
-              : null;
+      boolean isPending =
+          move != null
+              && move.source().equals(task.location())
+              && !(move.isDrain() && placement.findBin(move.source()) != null);
+      Bin target = move != null && isPending ? placement.findBin(move.target()) : null;
       if (target != null) {
         placement.assignTask(task, target);
       }
     }
-    boolean hasWorkerSetChanged =
-        placement.getBins().stream().anyMatch(Bin::isEmpty)
-            || placement.listUnassignedTasks().stream().anyMatch(task -> task.location() != null);
-    if (hasMeasurements && hasWorkerSetChanged) {
-      return Candidates.packWorkers(located, located.countBins());
+    return placement;
+  }
+
+  /** Returns {@code placement} with at most the intended count, and a worker for every task. */
+  private Placement assignAllTasks(Placement placement) {
+    if (placement.countBins() > workerCount
+        || placement.listUnassignedTasks().stream().anyMatch(task -> task.location() != null)) {
+      return Releaser.releaseBins(placement, Math.min(workerCount, placement.countBins()));
     }
     // After a failure, all workers share the recovery, and no other task moves.
     if (placement.isWorkKnown()) {
       new Balancer(placement).placeUnassignedTasks();
     } else {
       EvenSpread.spreadUnassignedTasks(placement);
+    }
+    return placement;
+  }
+
+  /**
+   * Gives the workers without tasks their final share. The tasks for those that are still starting
+   * stay where they are, so that none moves from one new worker to the next.
+   */
+  private Placement fillNewWorkers(Placement placement, Problem problem) {
+    if (!hasMeasurements || placement.getBins().stream().noneMatch(Bin::isEmpty)) {
+      return placement;
+    }
+    int finalCount =
+        Math.min(workerCount, placement.countBins() + problem.snapshot().startingWorkerCount());
+    Placement filled =
+        Candidates.fillWorkers(placement.copyAtRate(problem.forecast().sizingRate()), finalCount);
+    for (Bin bin : filled.getBins()) {
+      Bin target = placement.findBin(bin.getMachine().node());
+      if (target != null && target.isEmpty()) {
+        bin.listTasks().forEach(task -> placement.assignTask(task, target));
+      }
     }
     return placement;
   }
@@ -152,30 +193,24 @@ public final class Optimizer {
         return even;
       }
     }
-    Placement placement = intended.copyNearTarget();
-    Placement rebalanced = Candidates.rebalanceWorkers(placement);
-    var candidates = new ArrayList<Candidate>();
-    candidates.add(new Candidate(Action.REBALANCE, placement, rebalanced));
-    // The arrival of a worker repacks the tasks anyway.
-    if (problem.snapshot().startingWorkerCount() == 0
-        && (rebalanced.countSurplusHosts() > 0 || Objective.hasOverloadedBin(rebalanced))) {
-      Placement packed = Candidates.packWorkers(placement, placement.countBins());
-      candidates.add(new Candidate(Action.REPACK, rebalanced, packed));
-    }
-    return placementLedger
-        .selectCandidate(candidates, problem.elapsedSeconds(), problem.leadSeconds())
-        .map(candidate -> candidate.after().copyWithModel(intended.getModel()))
-        .orElse(intended);
+    return rebalancer.improvePlacement(intended, problem);
   }
 
-  private void recordPendingMoves(Placement placement) {
+  private void recordPlacement(Placement placement, ClusterSnapshot snapshot) {
+    releasedNodes =
+        snapshot.listActiveWorkers().stream()
+            .map(WorkerSlot::node)
+            .filter(node -> placement.findBin(node) == null)
+            .toList();
     pendingMoves.clear();
     for (Bin bin : placement.getBins()) {
       for (TaskProfile task : bin.listTasks()) {
-        if (task.location() != null && !task.isLocatedOn(bin)) {
-          pendingMoves.put(
-              task.id(),
-              new Move(task.location(), Objects.requireNonNull(bin.getMachine().node())));
+        // A migration in progress stays pending, so that it is repeated after an abort.
+        NodeId source =
+            task.isLocatedOn(bin) ? snapshot.placement().get(task.id()) : task.location();
+        NodeId target = Objects.requireNonNull(bin.getMachine().node());
+        if (source != null && !source.equals(target)) {
+          pendingMoves.put(task.id(), new Move(source, target, placement.findBin(source) == null));
         }
       }
     }

@@ -34,7 +34,7 @@ final class Packer {
     }
     sinksFirst =
         IntStream.range(0, chainWork.length)
-            .filter(chain -> !isUnused(chain))
+            .filter(chain -> !placement.isUnused(chain))
             .mapToObj(chain -> new Packing.Chain(chain, listLargestFirst(chain), rankBins(chain)))
             .toList()
             .reversed();
@@ -58,16 +58,6 @@ final class Packer {
     best.ifPresentOrElse(Packing::assignTasks, () -> EvenSpread.spreadAllTasks(placement));
     EvenSpread.spreadUnassignedTasks(placement);
     placement.getBins().stream().filter(Bin::isEmpty).forEachOrdered(this::assignFirstTask);
-  }
-
-  /**
-   * Returns whether {@code chain} has had neither records nor state, as in a bulk load of an
-   * earlier chain. Its tasks stay spread, since one bin would hold them all until records arrive.
-   */
-  private boolean isUnused(int chain) {
-    return placement.getModel().getChains().get(chain).relativeRate() == 0
-        && placement.getTasks().stream()
-            .allMatch(task -> task.getChain() != chain || task.footprint().liveBytes() == 0);
   }
 
   /** Large tasks can leave bins over, which still shorten the queues of the busiest others. */

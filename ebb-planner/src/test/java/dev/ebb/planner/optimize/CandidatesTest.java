@@ -56,7 +56,7 @@ class CandidatesTest {
   void repacksAnEvenSpreadSoThatMostWorkersHaveOneChain() {
     Placement even = createPlacement(8, 500_000, 20);
 
-    Placement packed = Candidates.packWorkers(even, even.countBins());
+    Placement packed = Candidates.repackWorkers(even);
 
     assertThat(packed.getBins())
         .filteredOn(bin -> bin.hostsChain(0) && bin.hostsChain(1))
@@ -95,7 +95,9 @@ class CandidatesTest {
                         1.0 / SHARD_COUNT,
                         new StateFootprint(0, 0),
                         new NodeId(index % workerCount),
-                        null))
+                        null,
+                        0,
+                        Double.POSITIVE_INFINITY))
             .toList();
     List<Machine> machines =
         IntStream.range(0, workerCount)

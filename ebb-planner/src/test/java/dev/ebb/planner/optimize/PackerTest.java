@@ -70,7 +70,9 @@ class PackerTest {
                         task.share(),
                         new StateFootprint(0, 0),
                         null,
-                        null))
+                        null,
+                        0,
+                        Double.POSITIVE_INFINITY))
             .toList();
     var placement =
         new Placement(
@@ -92,7 +94,7 @@ class PackerTest {
   }
 
   private static boolean isPackedWithinTargets(Placement emptyPlacement) {
-    Placement packed = Candidates.packWorkers(emptyPlacement, emptyPlacement.countBins());
+    Placement packed = Candidates.repackWorkers(emptyPlacement);
     return packed.listUnassignedTasks().isEmpty()
         && packed.predictPeakLoad() <= TARGET_LOAD
         && packed.getBins().stream().allMatch(bin -> bin.getDiskUse() <= Tuning.TARGET_STORAGE_USE);
@@ -152,7 +154,9 @@ class PackerTest {
                 weights[shard] / totalWeight,
                 new StateFootprint(random.nextLong(DISK_BYTES / 3), 0),
                 null,
-                null));
+                null,
+                0,
+                Double.POSITIVE_INFINITY));
       }
     }
     return tasks;
