@@ -17,4 +17,4 @@ so failed 45 of them. The changed code had a mean of 6.28. Without the fix, 27 o
 
 **Cost.** Meanwhile, the worker's other tasks share half of its time. A move still waits for about twice the CPU time of each block ahead of it, and some were pending for over 30 s.
 
-**Since [standbys](../../decisions/standby-protocol.md),** a move waits for no checkpoint, and abandons a block after 100 ms. Only the seed for a target without the standby still needs the end of a block.
+**Since [standbys](../../decisions/standby-protocol.md),** a move waits for no checkpoint, and [abandons a long block](handover-waits-after-its-commit.md). Only the seed for a target without the standby still needs the end of a block.

@@ -75,6 +75,9 @@ public interface StandbyStore extends AutoCloseable {
   /** Runs {@code action} later on the loop, once {@link #isWritable} is true. */
   void whenWritable(Runnable action);
 
+  /** Returns whether a rebase to the uploaded or the committed checkpoint would wait. */
+  boolean isLoadingIndexes();
+
   /** Returns whether the base's working set is being read, from an object store that answers. */
   boolean isLoadingWorkingSet();
 

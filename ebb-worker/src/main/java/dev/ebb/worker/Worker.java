@@ -138,6 +138,7 @@ public final class Worker implements AutoCloseable {
             network,
             control,
             table::getTask,
+            table.getArrivals(),
             environment.relayThresholdScale(),
             environment.isSingleMachine());
     watermarks = new WatermarkExchange(loop, network, control, versions, table::listTasks);

@@ -163,6 +163,11 @@ final class CachedStandby implements StandbyStore {
   }
 
   @Override
+  public boolean isLoadingIndexes() {
+    return !runs.areLoaded(preparedFiles) || (nextBase != null && !runs.areLoaded(nextBase.runs()));
+  }
+
+  @Override
   public boolean isLoadingWorkingSet() {
     return workingSet.isLoading();
   }

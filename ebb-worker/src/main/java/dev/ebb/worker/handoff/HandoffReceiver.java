@@ -9,6 +9,7 @@ import dev.ebb.cluster.io.Receiver;
 import dev.ebb.cluster.trace.Trace;
 import dev.ebb.cluster.trace.WaitKind;
 import dev.ebb.worker.format.Input;
+import dev.ebb.worker.input.ArrivingTasks;
 import dev.ebb.worker.task.SliceIntake;
 import dev.ebb.worker.task.Task;
 import dev.ebb.worker.task.TaskServices;
@@ -40,6 +41,7 @@ final class HandoffReceiver implements Receiver<HandoffMessage> {
   private final TaskServices services;
   private final NodeId self;
   private final Function<TaskId, @Nullable Task> tasks;
+  private final ArrivingTasks arrivals;
   private final BiConsumer<NodeId, HandoffMessage.Ack> onAck;
   private final Map<Connection<HandoffMessage>, Session> sessions = new HashMap<>();
   private final List<Session> sessionsWithAcks = new ArrayList<>();
@@ -48,7 +50,9 @@ final class HandoffReceiver implements Receiver<HandoffMessage> {
       TaskServices services,
       NodeId self,
       Function<TaskId, @Nullable Task> tasks,
+      ArrivingTasks arrivals,
       BiConsumer<NodeId, HandoffMessage.Ack> onAck) {
+    this.arrivals = arrivals;
     this.onAck = onAck;
     this.services = services;
     this.self = self;
@@ -82,6 +86,7 @@ final class HandoffReceiver implements Receiver<HandoffMessage> {
     private final NodeId sender;
     private final long linkId;
     private final ClockOffset clockOffset = new ClockOffset();
+    private long receivedFrameCount;
     private long frameCount;
     private long durableFrameCount;
     private long acknowledgedFrameCount;
@@ -102,7 +107,7 @@ final class HandoffReceiver implements Receiver<HandoffMessage> {
      */
     boolean tryReceive(HandoffMessage.Frame frame) {
       boolean isLogStalled = services.groupCommit().isStalled();
-      if (isLogStalled && durableFrameCount < frameCount) {
+      if (isLogStalled && durableFrameCount < receivedFrameCount) {
         return false;
       }
       long offsetMs =
@@ -115,18 +120,26 @@ final class HandoffReceiver implements Receiver<HandoffMessage> {
         return false;
       }
       frame.acks().forEach(ack -> onAck.accept(sender, ack));
+      receivedFrameCount++;
+      arrivals.deliverInput(
+          task -> slices.stream().anyMatch(slice -> slice.target().equals(task)),
+          () -> admitFrame(frame, slices, offsetMs, isLogStalled));
+      return true;
+    }
+
+    private void admitFrame(
+        HandoffMessage.Frame frame, List<Input.Slice> slices, long offsetMs, boolean isLogStalled) {
       offerSlices(frame, slices, offsetMs, isLogStalled);
       long newFrameCount = ++frameCount;
       if (isLogStalled) {
         onDurable(newFrameCount, /* needsPromptAck= */ true);
-        return true;
+        return;
       }
       boolean needsPromptAck = frame.needsPromptAck();
       Duration maxDeferral = linkId == HandoffMessage.NO_LINK_ID ? Duration.ZERO : MAX_DEFERRAL;
       services
           .groupCommit()
           .whenSlicesDurable(maxDeferral, () -> onDurable(newFrameCount, needsPromptAck));
-      return true;
     }
 
     boolean trySendAck(BiPredicate<NodeId, HandoffMessage.Ack> frameCarrier, long nowNanos) {

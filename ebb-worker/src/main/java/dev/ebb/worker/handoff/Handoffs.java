@@ -9,6 +9,7 @@ import dev.ebb.cluster.io.AlignedTimer;
 import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.Network;
+import dev.ebb.worker.input.ArrivingTasks;
 import dev.ebb.worker.output.Channel;
 import dev.ebb.worker.relay.Tunnels;
 import dev.ebb.worker.task.Task;
@@ -52,13 +53,14 @@ public final class Handoffs implements AutoCloseable {
       Network network,
       ControlPlane control,
       Function<TaskId, @Nullable Task> tasks,
+      ArrivingTasks arrivals,
       double relayThresholdScale,
       boolean isSingleMachine) {
     this.control = control;
     loop = services.loop();
     NodeId self = control.getSelf().getNodeId();
     policy = new RelayPolicy(relayThresholdScale);
-    receiver = new HandoffReceiver(services, self, tasks, this::onAck);
+    receiver = new HandoffReceiver(services, self, tasks, arrivals, this::onAck);
     listener = network.listen(HandoffMessage.PROTOCOL, loop, receiver);
     Codec<HandoffMessage> codec = HandoffMessage.PROTOCOL.codec();
     tunnels =

@@ -12,22 +12,31 @@ import dev.ebb.worker.task.Task;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Hands a task over to its standby, after making the target that standby. It passes through the
  * {@link State}s in order, and aborts from any of them: at the leader's deadline, on a failure, or
- * if its task has to wait for the target for longer than {@link #MAX_PAUSE}. It waits for no
- * checkpoint, since the target takes the task over whether a pending one commits or not.
+ * if its task has to wait for the target for longer than {@link #MAX_PAUSE}.
+ *
+ * <p>No abort is possible after the target's commit. So the task freezes only when that target will
+ * need no I/O: it has the indexes of every uploaded checkpoint, and the last cut needs no log.
  */
 final class Migration implements StandbyFeed.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(Migration.class);
-  private static final Duration MAX_PAUSE = Duration.ofMillis(800);
-  private static final Duration MAX_ROUND_WAIT = Duration.ofMillis(100);
+  private static final Duration MAX_PAUSE = Duration.ofMillis(600);
+  private static final Duration MAX_ROUND_WAIT = Duration.ofMillis(250);
 
   /** A block that takes longer is abandoned, and the target replays the log from the last cut. */
-  private static final Duration MAX_BLOCK_WAIT = Duration.ofMillis(100);
+  private static final Duration MAX_BLOCK_WAIT = Duration.ofMillis(500);
+
+  /** A longer replay would prolong the pause, whereas a task that finishes its block has none. */
+  private static final long MAX_REPLAY_NANOS = Duration.ofMillis(100).toNanos();
+
+  /** The further wait before a longer replay. The task's keys have been stalled for this long. */
+  private static final Duration MAX_BLOCK_WAIT_BEFORE_REPLAY = Duration.ofSeconds(20);
 
   private static final Duration BACKUP_POLL_INTERVAL = Duration.ofMillis(20);
 
@@ -40,7 +49,7 @@ final class Migration implements StandbyFeed.Listener {
   private enum State {
     /** Waits until the target is warm, and has a warm standby. */
     OFFERING,
-    /** Waits for the end of the task's round, after which it is idle for most of an interval. */
+    /** Waits for the task's block of a round, after which it is idle for most of an interval. */
     AWAITING_ROUND,
     /** Sends the deltas so far at full speed. */
     SENDING_DELTAS,
@@ -121,10 +130,22 @@ final class Migration implements StandbyFeed.Listener {
     startTimer(MAX_ROUND_WAIT, this::endRoundWait);
     GroupCommit groupCommit = worker.taskServices().groupCommit();
     Runnable onRoundEnded = () -> worker.loop().execute(this::endRoundWait);
+    task.whenBlockEnds(onRoundEnded);
     if (worker.control().getDeployment().chains().get(task.getId().chain()).isSource()) {
       groupCommit.whenBatchesDurable(onRoundEnded);
     } else {
       groupCommit.whenSlicesDurable(Duration.ZERO, onRoundEnded);
+    }
+  }
+
+  @Override
+  public void onRebasing() {
+    if (isIn(State.AWAITING_ROUND)
+        || isIn(State.SENDING_DELTAS)
+        || isIn(State.AWAITING_BLOCK_END)) {
+      state = State.OFFERING;
+      waitTimer.cancel();
+      feed.hurryDeltas(/* throttlesTask= */ false);
     }
   }
 
@@ -210,7 +231,7 @@ final class Migration implements StandbyFeed.Listener {
 
   private void awaitBlockEnd() {
     state = State.AWAITING_BLOCK_END;
-    startTimer(MAX_BLOCK_WAIT, this::interruptBlock);
+    startTimer(MAX_BLOCK_WAIT, this::interruptBlockIfReplayIsShort);
     feed.hurryDeltas(/* throttlesTask= */ false); // A blocked task could not end its block.
     task.runBetweenBlocks(this::cutTask);
   }
@@ -231,8 +252,7 @@ final class Migration implements StandbyFeed.Listener {
       feed.addCut(snapshot);
       sendDeltas();
     } else {
-      feed.addCut(snapshot);
-      freezeTask();
+      freezeTask(snapshot);
     }
   }
 
@@ -243,10 +263,17 @@ final class Migration implements StandbyFeed.Listener {
         && (!isThrottling() || backlogBytes < deltaBytes * 3 / 4);
   }
 
+  private void interruptBlockIfReplayIsShort() {
+    if (feed.getReplayNanos() <= MAX_REPLAY_NANOS) {
+      interruptBlock();
+    } else {
+      startTimer(MAX_BLOCK_WAIT_BEFORE_REPLAY, this::interruptBlock);
+    }
+  }
+
   private void interruptBlock() {
     if (isIn(State.AWAITING_BLOCK_END) && !postponeForBackup()) {
-      hasInterruptedBlock = true;
-      freezeTask();
+      freezeTask(/* snapshot= */ null);
     }
   }
 
@@ -259,17 +286,22 @@ final class Migration implements StandbyFeed.Listener {
     return owned.isInBackup();
   }
 
-  private void freezeTask() {
+  /** {@code snapshot} is null if the task is in the middle of a block. */
+  private void freezeTask(@Nullable TaskSnapshot snapshot) {
+    hasInterruptedBlock = snapshot == null;
     state = State.FROZEN;
     freezeNanos = worker.loop().getNanoTime();
     limitPause();
     deferral = worker.taskServices().scheduler().getHandovers().addHandover(MAX_PAUSE);
     task.freeze();
-    feed.hurryDeltas(/* throttlesTask= */ false);
     GroupCommit groupCommit = worker.taskServices().groupCommit();
     var logEndIndex = new AtomicLong();
     groupCommit.commitTasks(List.of(task), () -> handOver(logEndIndex.get()));
     logEndIndex.set(groupCommit.getNextIndex());
+    if (snapshot != null) {
+      feed.addCut(snapshot); // It follows the task's last entry, so the target reads no log.
+    }
+    feed.hurryDeltas(/* throttlesTask= */ false);
   }
 
   private void handOver(long logEndIndex) {

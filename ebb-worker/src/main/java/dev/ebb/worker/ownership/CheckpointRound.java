@@ -5,6 +5,7 @@ import dev.ebb.cluster.metadata.Command;
 import dev.ebb.state.StoredState;
 import dev.ebb.state.storage.Bundle;
 import dev.ebb.worker.ownership.TaskCheckpointer.Capture;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -18,6 +19,8 @@ import java.util.Set;
  * stays locked from its capture until the outcome of that commit.
  */
 final class CheckpointRound {
+  private static final Duration HANDOVER_POLL_INTERVAL = Duration.ofMillis(20);
+
   private enum Phase {
     CAPTURING,
     FLUSHING,
@@ -123,6 +126,11 @@ final class CheckpointRound {
 
   /** An idle task commits only a new log index, so that it never prevents the log's truncation. */
   private void commitAllTasks() {
+    // The target of a handover would have to load the new indexes while its task is paused.
+    if (commits.stream().anyMatch(each -> each.checkpointer.getOwnedTask().getTask().isFrozen())) {
+      worker.loop().schedule(HANDOVER_POLL_INTERVAL, this::commitAllTasks);
+      return;
+    }
     uploadActions.forEach(Runnable::run);
     for (Participant idle : idleTasks) {
       Command.CommitCheckpoint command = idle.capture.command();

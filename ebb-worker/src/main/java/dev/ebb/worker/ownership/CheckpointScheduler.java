@@ -35,6 +35,9 @@ final class CheckpointScheduler {
   /** Bounds the share of a core that the rounds of many small tasks take. */
   private static final long MIN_INTERVAL_NANOS_PER_TASK = Duration.ofMillis(20).toNanos();
 
+  /** For this time after a task's arrival, its producers' redirects need the worker's idle time. */
+  private static final long ARRIVAL_NANOS = Duration.ofSeconds(2).toNanos();
+
   private static final Duration CAPTURE_TIMEOUT = Duration.ofMillis(500);
   private static final long CAPTURE_COST_NANOS = Duration.ofMillis(1).toNanos();
   private static final long BLOCK_END_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
@@ -56,6 +59,7 @@ final class CheckpointScheduler {
   private boolean isRequestingCaptures;
   private long lastRequestNanos;
   private long memberChangeNanos;
+  private long arrivalNanos;
 
   /** Shortens the intervals, which spreads the rounds of workers that started together. */
   private double intervalFactor;
@@ -70,6 +74,7 @@ final class CheckpointScheduler {
 
   void addTask(OwnedTask owned) {
     checkpointers.add(new TaskCheckpointer(owned, worker));
+    arrivalNanos = worker.loop().getNanoTime();
   }
 
   List<TaskCheckpointer> listCheckpointers() {
@@ -138,6 +143,9 @@ final class CheckpointScheduler {
     if (failoverReplayNanos > TaskCheckpointer.MAX_REPLAY_NANOS
         || totalReplayNanos > MAX_TOTAL_REPLAY_NANOS) {
       dueNanos = Math.min(dueNanos, MIN_INTERVAL_NANOS);
+    }
+    if (nowNanos - arrivalNanos < ARRIVAL_NANOS) {
+      dueNanos = maxIntervalNanos;
     }
     dueNanos =
         Math.clamp(checkpointers.size() * MIN_INTERVAL_NANOS_PER_TASK, dueNanos, maxIntervalNanos);

@@ -26,10 +26,6 @@ public record Cut(int epoch, TaskSnapshot snapshot, long logIndex, long seriesBa
     return new Cut(epoch, newSnapshot, logIndex, seriesBase);
   }
 
-  public Cut withLogIndex(long newLogIndex) {
-    return new Cut(epoch, snapshot, newLogIndex, seriesBase);
-  }
-
   /** Returns the parts of {@code ranges} that follow this cut, which {@code owner} has made. */
   List<LogRange> listLaterRanges(List<LogRange> ranges, Incarnation owner) {
     return ranges.stream()

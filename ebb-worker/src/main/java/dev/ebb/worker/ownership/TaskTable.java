@@ -8,6 +8,7 @@ import dev.ebb.cluster.control.TaskReport;
 import dev.ebb.cluster.metadata.Command;
 import dev.ebb.cluster.metadata.Command.AdvanceOpenRanges.TaskEpoch;
 import dev.ebb.log.recovery.RecoveryConnections;
+import dev.ebb.worker.input.ArrivingTasks;
 import dev.ebb.worker.task.Task;
 import dev.ebb.worker.task.TaskTicks;
 import java.time.Duration;
@@ -43,6 +44,7 @@ public final class TaskTable implements AutoCloseable {
   private final Map<TaskId, TaskRecovery> recoveries = new LinkedHashMap<>();
   private final Map<TaskId, TaskRecovery> speculativeRecoveries = new LinkedHashMap<>();
   private final Set<TaskId> tasksAwaitingOutcome = new HashSet<>();
+  private final ArrivingTasks arrivals;
   private final TaskTicks ticks;
   private final CheckpointScheduler checkpoints;
   private Promotion.Source standbys = _ -> null;
@@ -55,6 +57,7 @@ public final class TaskTable implements AutoCloseable {
     this.worker = worker;
     logReads =
         new RecoveryReads(RecoveryConnections.createBounded(worker.loop(), worker.network()));
+    arrivals = new ArrivingTasks(worker.loop());
     ticks = new TaskTicks(worker.taskServices());
     checkpoints = new CheckpointScheduler(worker, checkpointInterval, tasks::containsKey);
     rangeAdvanceNanos = worker.loop().getNanoTime();
@@ -71,6 +74,10 @@ public final class TaskTable implements AutoCloseable {
   public @Nullable Task getTask(TaskId id) {
     OwnedTask owned = tasks.get(id);
     return owned == null ? null : owned.getTask();
+  }
+
+  public ArrivingTasks getArrivals() {
+    return arrivals;
   }
 
   CheckpointScheduler getCheckpoints() {
@@ -261,6 +268,7 @@ public final class TaskTable implements AutoCloseable {
   @Override
   public void close() {
     isClosed = true;
+    arrivals.close();
     recoveries.values().forEach(TaskRecovery::close);
     speculativeRecoveries.values().forEach(TaskRecovery::close);
     List<OwnedTask> closing = List.copyOf(tasks.values());

@@ -124,6 +124,19 @@ public final class WorkerTopicService extends RoutingTopicService implements Aut
       ProducerBatch batch,
       @Nullable Forwarder forwarder,
       Consumer<ProduceResult> callback) {
+    table
+        .getArrivals()
+        .deliverInput(
+            getTaskId(topic, partition)::equals,
+            () -> offerBatch(topic, partition, batch, forwarder, callback));
+  }
+
+  private void offerBatch(
+      TopicDescriptor topic,
+      int partition,
+      ProducerBatch batch,
+      @Nullable Forwarder forwarder,
+      Consumer<ProduceResult> callback) {
     Task task = findServingTask(topic, partition);
     if (task == null) {
       callback.accept(new ProduceResult.NotLeader());

@@ -142,14 +142,21 @@ final class HeldStandbys implements Receiver<StandbyMessage>, Standby.Holder {
     if (!table.hasTaskOfChain(command.task().chain())) {
       worker.background().getTransfers().suspendTransfers(FIRST_TASK_DURATION);
     }
+    table.getArrivals().addTask(command.task());
     table.claimNextEpoch(
         command.task(),
         command,
         outcome -> {
           if (!outcome.isAccepted()) {
+            table.getArrivals().removeTask(command.task());
             onRejected.run();
           }
         });
+  }
+
+  @Override
+  public void onTaskServing(TaskId task) {
+    table.getArrivals().removeTask(task);
   }
 
   @Override

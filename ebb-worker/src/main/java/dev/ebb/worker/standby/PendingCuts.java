@@ -49,14 +49,6 @@ final class PendingCuts {
     entries.add(new Entry(number, cut, loop.getNanoTime()));
   }
 
-  /** Notes that the task has logged nothing new between its last cut and {@code logIndex}. */
-  void setLastLogIndex(long logIndex) {
-    Entry last = entries.pollLast();
-    if (last != null) {
-      entries.add(new Entry(last.number, last.cut.withLogIndex(logIndex), last.timeNanos));
-    }
-  }
-
   boolean isEmpty() {
     return entries.isEmpty();
   }

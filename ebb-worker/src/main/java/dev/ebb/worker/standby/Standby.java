@@ -1,6 +1,7 @@
 package dev.ebb.worker.standby;
 
 import dev.ebb.api.codec.DecodingException;
+import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.background.TransferQueue.Transfer;
 import dev.ebb.cluster.background.TransferQueue.Urgency;
 import dev.ebb.cluster.control.Route;
@@ -48,6 +49,9 @@ final class Standby implements StandbyState.Listener {
 
     /** Submits {@code command}. Once that is accepted, the task's recovery promotes the standby. */
     void claimTask(Command.TransferTask command, Runnable onRejected);
+
+    /** Reports that a claimed task admits inputs. */
+    void onTaskServing(TaskId task);
 
     /** See {@link StandbyFeeds#resumeFeed}. */
     void resumeFeed(Route previous, ChangeFeed changes);
@@ -154,8 +158,10 @@ final class Standby implements StandbyState.Listener {
           state.addUploadedCheckpoint(uploaded.cutNumber(), uploaded.checkpoint());
       case StandbyMessage.Committed _ -> state.commitCheckpoint();
       case StandbyMessage.Offer _ -> {
+        if (!isOffered) {
+          restartWorkingSetWait();
+        }
         setOffered(true);
-        restartWorkingSetWait();
         answerOffer();
       }
       case StandbyMessage.Withdraw _ -> setOffered(false);
@@ -199,6 +205,7 @@ final class Standby implements StandbyState.Listener {
         handover == null ? null : handover.transientState(),
         () -> {
           deferral.cancel();
+          holder.onTaskServing(source.task());
           connection.send(new StandbyMessage.Resumed(stream));
           changes.resultNow().ifPresent(resumed -> holder.resumeFeed(source, resumed));
         });
@@ -286,7 +293,7 @@ final class Standby implements StandbyState.Listener {
     if (isClosed || !isOffered) {
       return;
     }
-    if (isReady() && !isAwaitingWorkingSet()) {
+    if (isReady() && !isAwaitingWorkingSet() && !state.getStore().isLoadingIndexes()) {
       holder.whenWarm(this::sendReady);
     } else {
       worker.loop().schedule(READY_POLL_INTERVAL, this::answerOffer);

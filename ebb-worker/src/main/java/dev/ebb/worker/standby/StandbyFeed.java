@@ -39,8 +39,11 @@ public final class StandbyFeed implements OwnedTask.CheckpointObserver {
 
   /** A migration to the feed's standby. */
   public interface Listener {
-    /** Reports that the standby is warm. */
+    /** Reports that the standby is warm, and could be promoted without I/O. */
     void onReady();
+
+    /** Reports that the standby must load a new checkpoint's indexes. {@link #onReady} follows. */
+    void onRebasing();
 
     /** Reports that the holder has consumed more of the feed, or that more has been sent. */
     void onProgress();
@@ -65,7 +68,9 @@ public final class StandbyFeed implements OwnedTask.CheckpointObserver {
   private long captureCutNumber;
   private long cutBlockNumber;
   private long reportedExecutionNanos;
+  private long cutExecutionNanos;
   private int cutEpoch;
+  private int unansweredOfferCount;
   private boolean isCutRequested;
   private boolean isPolling;
   private boolean isSeeded;
@@ -123,11 +128,13 @@ public final class StandbyFeed implements OwnedTask.CheckpointObserver {
   public void startMigration(Listener listener) {
     migration = listener;
     isHolderReady = false;
+    unansweredOfferCount = 0;
     link.markBusy(this);
     if (closeReason != null) {
       listener.onClosed(closeReason);
     } else if (sender != null) {
-      sendOffer(sender);
+      sender.setPace(ChunkSender.Pace.MIGRATING);
+      sendOffer();
       requestCut();
       advance();
     }
@@ -159,6 +166,11 @@ public final class StandbyFeed implements OwnedTask.CheckpointObserver {
     return getSender().getBacklogBytes();
   }
 
+  /** Returns the execution time of the blocks that have ended since the last cut. */
+  public long getReplayNanos() {
+    return task.getFinishedExecutionNanos() - cutExecutionNanos;
+  }
+
   public long getSentBytes() {
     return getSender().getSentBytes();
   }
@@ -175,9 +187,6 @@ public final class StandbyFeed implements OwnedTask.CheckpointObserver {
    * @param isAtLastCut whether the task was frozen at that cut, so that there are none
    */
   public void handOver(long logEndIndex, boolean isAtLastCut) {
-    if (isAtLastCut) {
-      cuts.setLastLogIndex(logEndIndex);
-    }
     boolean isDemoting = isAtLastCut && keepsStore.getAsBoolean();
     if (isDemoting) {
       services
@@ -205,6 +214,10 @@ public final class StandbyFeed implements OwnedTask.CheckpointObserver {
   @Override
   public void onUploaded(Checkpoint checkpoint) {
     link.send(new StandbyMessage.Uploaded(stream, captureCutNumber, checkpoint));
+    if (migration != null) {
+      sendOffer();
+      migration.onRebasing();
+    }
     cuts.commitBlocks();
     advance();
   }
@@ -282,7 +295,9 @@ public final class StandbyFeed implements OwnedTask.CheckpointObserver {
         advance();
       }
       case StandbyMessage.Ready _ when migration != null && isSeeded -> {
-        isHolderReady = true;
+        // An answer to an earlier migration's offer may have been counted.
+        unansweredOfferCount = Math.max(0, unansweredOfferCount - 1);
+        isHolderReady = unansweredOfferCount == 0;
         advance();
       }
       case StandbyMessage.Resumed _ when migration != null -> migration.onResumed();
@@ -329,13 +344,15 @@ public final class StandbyFeed implements OwnedTask.CheckpointObserver {
         .ifPresent(pending -> link.send(new StandbyMessage.Uploaded(stream, 0, pending)));
     owned.setCheckpointObserver(this);
     if (migration != null) {
-      sendOffer(opened);
+      opened.setPace(ChunkSender.Pace.MIGRATING);
+      sendOffer();
     }
     cuts.skipSettling(addCut(task.takeSnapshot(), /* isCapture= */ false));
   }
 
-  private void sendOffer(ChunkSender opened) {
-    opened.setPace(ChunkSender.Pace.MIGRATING);
+  private void sendOffer() {
+    isHolderReady = false;
+    unansweredOfferCount++;
     link.send(new StandbyMessage.Offer(stream));
   }
 
@@ -366,6 +383,7 @@ public final class StandbyFeed implements OwnedTask.CheckpointObserver {
   private long addCut(TaskSnapshot snapshot, boolean isCapture) {
     long number = getSender().cutDelta(isCapture);
     cutBlockNumber = snapshot.getFirstUnprocessedBlockNumber();
+    cutExecutionNanos = task.getFinishedExecutionNanos();
     cutEpoch = owned.getEpoch();
     link.markBusy(this);
     cuts.addCut(number, Cut.of(owned, snapshot, services.worker().taskServices().groupCommit()));

@@ -55,7 +55,10 @@ sealed interface StandbyMessage {
   /** Says that the checkpoint of the latest {@link Uploaded} is committed. */
   record Committed(long stream) implements StandbyMessage {}
 
-  /** Announces a migration, which the holder answers with {@link Ready} once it has warmed up. */
+  /**
+   * Announces a migration. The holder answers each with {@link Ready}, once it has warmed up and
+   * loaded the indexes of all checkpoints so far.
+   */
   record Offer(long stream) implements StandbyMessage {}
 
   /** Ends a migration, after which the standby remains. */

@@ -178,6 +178,11 @@ public final class Task implements AdmittingTask {
     return execution.getExecutionNanos();
   }
 
+  /** Like {@link #getTotalExecutionNanos}, without the current block. */
+  public long getFinishedExecutionNanos() {
+    return execution.getExecutionNanos() - execution.getBlockExecutionNanos();
+  }
+
   /** Returns the size of the queued inputs and slices, all of which a snapshot holds. */
   public long getQueuedBytes() {
     return inbox.getSizeBytes() + outbox.getSizeBytes();
@@ -185,6 +190,10 @@ public final class Task implements AdmittingTask {
 
   public boolean isRunning() {
     return lifecycle.isRunning();
+  }
+
+  public boolean isFrozen() {
+    return lifecycle.getPhase() == Phase.FROZEN;
   }
 
   boolean isClosed() {
@@ -416,6 +425,11 @@ public final class Task implements AdmittingTask {
   /** Runs {@code action} at once if the task is idle, and otherwise after its next block. */
   public void runAfterNextBlock(Runnable action) {
     execution.runAfterNextBlock(action);
+  }
+
+  /** Like {@link #runAfterNextBlock}, but an idle task waits for its next input. */
+  public void whenBlockEnds(Runnable action) {
+    execution.whenBlockEnds(action);
   }
 
   /** A migration waits for the ends of the task's blocks, so a long one gets more turns. */

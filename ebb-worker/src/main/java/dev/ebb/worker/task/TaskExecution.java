@@ -109,6 +109,10 @@ final class TaskExecution implements ScheduledTask {
     }
   }
 
+  void whenBlockEnds(Runnable action) {
+    runner.runAfterBlock(action);
+  }
+
   void setLeaving(boolean isLeaving) {
     scheduler.setLeaving(this, isLeaving);
   }
