@@ -8,6 +8,8 @@ import dev.ebb.cluster.Address;
 import dev.ebb.cluster.control.ControlMessage;
 import dev.ebb.cluster.control.ControlPlane;
 import dev.ebb.cluster.control.CoordinatorClient;
+import dev.ebb.cluster.io.AlignedTimer;
+import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.Network;
 import dev.ebb.cluster.io.ObjectStore;
@@ -58,6 +60,8 @@ final class WorkerRole {
   private final TopicClient topicClient;
   private final Path connectorDirectory;
   private final WorkerEnvironment environment;
+  private final CompilerPriority compilerPriority;
+  private Cancellable queueDelayTimer = () -> {};
   private @Nullable PipelineVersions versions;
   private @Nullable WarmUpRunner warmUpRunner;
 
@@ -69,7 +73,8 @@ final class WorkerRole {
       EventLoop systemLoop,
       TaskOptions taskOptions,
       TopicClient topicClient,
-      URI adminUrl)
+      URI adminUrl,
+      CompilerPriority compilerPriority)
       throws IOException {
     // A killed process leaves its connectors' key stores behind.
     connectorDirectory = Files.createDirectories(options.dataDirectory.resolve("connectors"));
@@ -78,13 +83,15 @@ final class WorkerRole {
         ProfileService.listen(systemLoop, network, options.dataDirectory.resolve("profile.jfr"));
     this.topicClient = topicClient;
     this.options = options;
+    this.compilerPriority = compilerPriority;
     boolean isSingleMachine = network.getAddress().isLoopback();
     warmUpRunner =
-        WarmUpRun.createRunner(
-            options.dataDirectory.resolve("warm-up"),
-            store,
-            options.security.getCredentials(),
-            isSingleMachine);
+        compilerPriority.boostDuringWarmUps(
+            WarmUpRun.createRunner(
+                options.dataDirectory.resolve("warm-up"),
+                store,
+                options.security.getCredentials(),
+                isSingleMachine));
     gateway =
         KafkaGateway.bind(
             loop, options.bindHost, options.kafkaPort, options.security.getCredentials());
@@ -187,6 +194,12 @@ final class WorkerRole {
     var worker =
         new Worker(environment, controlPlane, Objects.requireNonNull(versions), warmUpRunner);
     warmUpRunner = null;
+    queueDelayTimer.cancel();
+    queueDelayTimer =
+        new AlignedTimer(
+            loop,
+            CompilerPriority.SAMPLE_INTERVAL,
+            () -> compilerPriority.recordQueueDelay(worker.getQueueDelay()));
     gateway.serve(
         worker.getTopicService(),
         options.getNodeId(),
