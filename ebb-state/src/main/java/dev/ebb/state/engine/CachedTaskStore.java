@@ -57,6 +57,7 @@ final class CachedTaskStore implements TaskStore, Flusher.Listener {
   private final Merger merger;
   private final Uploader uploader;
   private final UploadLimiter.Account uploads;
+  private final RelocationBudget relocations;
   private final WorkingSet copies;
   private final WorkingSetWriter workingSet;
   private final WorkingSetLoader workingSetLoader;
@@ -90,6 +91,8 @@ final class CachedTaskStore implements TaskStore, Flusher.Listener {
     merger = new Merger(services, runSet, flusher::getSettledExpiry, memory::getMergeBacklog);
     uploader = new Uploader(services, this::getUploadBacklog);
     uploads = services.uploadLimiter().openAccount(this::getWrittenBytes);
+    relocations =
+        new RelocationBudget(services.loop(), services.getLargeRunBytes(), flusher.getTotalBytes());
     copies = new WorkingSet(services.workingSetHeapBytes());
     workingSet = new WorkingSetWriter(services, cache.createHotEntries(), runSet, copies);
     workingSetLoader = new WorkingSetLoader(services, memory, cache, copies);
@@ -293,8 +296,11 @@ final class CachedTaskStore implements TaskStore, Flusher.Listener {
 
   @Override
   public void prepareCheckpoints(Predicate<String> isSparse) {
+    relocations.refillBytes(flusher.getTotalBytes());
     for (Run run : getRuns()) {
-      if (run.file.isBundled() && isSparse.test(run.file.objectName())) {
+      if (run.file.isBundled()
+          && isSparse.test(run.file.objectName())
+          && (run.needsRelocation || relocations.tryConsume(run.file.sizeBytes()))) {
         run.needsRelocation = true;
         run.demand.requireDownload();
       }

@@ -2,18 +2,24 @@ package dev.ebb.state.engine;
 
 import static dev.ebb.state.engine.StoreClient.encodeKey;
 import static dev.ebb.state.engine.TestCluster.TASK;
+import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ebb.api.codec.Encoder;
+import dev.ebb.cluster.Address;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.simulation.Simulation;
 import dev.ebb.state.RunFile;
 import dev.ebb.state.StateUnavailableException;
+import dev.ebb.state.StoredState;
 import dev.ebb.state.engine.TestCluster.Node;
+import dev.ebb.state.storage.Bundle;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -34,6 +40,46 @@ final class RemoteReadTest {
     writer.putRange(0, KEY_COUNT, VALUE_LENGTH);
     runs = writer.checkpoint();
     writer.store.close();
+  }
+
+  @Test
+  void standbyReadsItsIndexesFromTheOwnerOnlyIfTheStoreStalls() {
+    var base = new StoredState(runs, List.of());
+    Address owner = source.machine.getNetwork().getAddress();
+    var peerMessages = new ArrayList<Object>();
+    simulation.observeMessages(sent -> peerMessages.add(sent.message()));
+
+    target.openStandby(TASK, base, owner).close();
+    assertThat(peerMessages).isEmpty();
+
+    simulation.getObjectStore().stallReads(Integer.MAX_VALUE);
+    target.openStandby(TASK, base, owner).close();
+    assertThat(peerMessages).isNotEmpty();
+  }
+
+  @Test
+  void newOwnerCopiesTheRunsOutOfSparseBundlesGradually() {
+    StoreClient writer = addNodeWithLargeRuns().open(new TaskId(3, 4), List.of());
+    List<RunFile> bundledRuns = List.of();
+    for (int round = 0; round < 6; round++) {
+      writer.putRange(round * 100, (round + 1) * 100, VALUE_LENGTH);
+      bundledRuns = writer.checkpoint();
+    }
+    writer.store.close();
+    Set<String> oldBundles = bundledRuns.stream().map(RunFile::objectName).collect(toSet());
+    assertThat(oldBundles).hasSize(6).allMatch(name -> name.startsWith(Bundle.PREFIX));
+    StoreClient owner = addNodeWithLargeRuns().openInactive(new TaskId(3, 4), 2, bundledRuns, null);
+    owner.store.activate();
+
+    var remainingCounts = new ArrayList<Long>();
+    for (int round = 0; round < 10; round++) {
+      owner.store.prepareCheckpoints(oldBundles::contains);
+      simulation.runFor(Duration.ofSeconds(15));
+      remainingCounts.add(
+          owner.checkpoint().stream().filter(run -> oldBundles.contains(run.objectName())).count());
+    }
+
+    assertThat(remainingCounts).startsWith(5L, 4L, 3L).endsWith(0L);
   }
 
   @Test
@@ -298,5 +344,13 @@ final class RemoteReadTest {
     simulation.runFor(Duration.ofHours(26));
 
     assertThat(source.getDisk().listFiles()).isEmpty();
+  }
+
+  private Node addNodeWithLargeRuns() {
+    Node node = cluster.addNode(64 << 20);
+    node.engine.close();
+    node.maxRunBytes = 8 << 20;
+    node.startEngine();
+    return node;
   }
 }

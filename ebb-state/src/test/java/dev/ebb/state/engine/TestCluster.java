@@ -51,6 +51,7 @@ final class TestCluster {
     final Machine machine;
     private final long cacheBytes;
     private final IndexLimits indexLimits;
+    int maxRunBytes = MAX_RUN_BYTES;
     BackgroundScheduler scheduler;
     StateEngine engine;
 
@@ -75,7 +76,7 @@ final class TestCluster {
               disk,
               simulation.getObjectStore(),
               cacheBytes,
-              MAX_RUN_BYTES,
+              maxRunBytes,
               indexLimits);
     }
 
