@@ -22,14 +22,19 @@ public final class BacklogLimit {
    */
   private static final int INGRESS_QUEUES_PER_INTERVAL = 3;
 
+  /** The longest flush interval is a fifth of a report interval. */
+  private static final int WINDOWS_PER_INTERVAL = 5;
+
   private long maxRecordCount = Long.MAX_VALUE;
   private long maxIngressRecordCount = Long.MAX_VALUE;
   private long holdEndMs = Long.MIN_VALUE;
   private boolean isActive;
   private long windowRecordCount = MAX_WINDOW_RECORDS;
+  private long meanRecordCount;
 
   /** Allows twice as many records as the task has processed in the latest report interval. */
   public void recordThroughput(long recordCount, long executionNanos) {
+    meanRecordCount = (meanRecordCount + recordCount) / 2;
     if (recordCount > 0) {
       maxIngressRecordCount = Math.ceilDiv(recordCount, INGRESS_QUEUES_PER_INTERVAL);
       maxRecordCount =
@@ -46,12 +51,15 @@ public final class BacklogLimit {
     isActive = nowMs < holdEndMs;
   }
 
-  /** After a congestion of later tasks, the input falls quickly, and rises slowly. */
+  /**
+   * After a congestion of later tasks, the input falls quickly, and rises slowly. It falls only to
+   * the recent throughput, so a short congestion costs no more than its duration.
+   */
   public void recordTick(boolean isOutboxCongested) {
     windowRecordCount =
         Math.clamp(
             isOutboxCongested ? windowRecordCount / 4 : windowRecordCount * 5 / 4 + 1,
-            1,
+            Math.clamp(meanRecordCount / WINDOWS_PER_INTERVAL, 1, MAX_WINDOW_RECORDS),
             MAX_WINDOW_RECORDS);
   }
 

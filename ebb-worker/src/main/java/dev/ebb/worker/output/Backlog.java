@@ -7,6 +7,7 @@ final class Backlog {
   private static final long MAX_DRAIN_NANOS = Duration.ofSeconds(3).toNanos();
 
   private static final long MIN_MEASUREMENT_NANOS = Duration.ofMillis(500).toNanos();
+  private static final long FULL_MEASUREMENT_NANOS = Duration.ofSeconds(3).toNanos();
 
   private final boolean followsOutage;
   private long startNanos;
@@ -33,11 +34,15 @@ final class Backlog {
     drainedBytes += freedBytes;
   }
 
-  /** A target that admits nothing is down or moving, and does not count as overloaded. */
+  /**
+   * A target that admits nothing is down or moving, and does not count as overloaded. One with cold
+   * code or state is slow only briefly, so a shorter measurement needs a longer drain time.
+   */
   boolean isTargetOverloaded() {
     long laterBytes = pendingBytes - Math.max(0, outageBytes - drainedBytes);
     long elapsedNanos = lastRefusalNanos - startNanos;
+    double confidence = Math.min(1, (double) elapsedNanos / FULL_MEASUREMENT_NANOS);
     return elapsedNanos >= MIN_MEASUREMENT_NANOS
-        && (double) laterBytes / drainedBytes * elapsedNanos > MAX_DRAIN_NANOS;
+        && confidence * laterBytes / drainedBytes * elapsedNanos > MAX_DRAIN_NANOS;
   }
 }

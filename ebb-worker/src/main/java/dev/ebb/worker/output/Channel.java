@@ -80,6 +80,8 @@ public final class Channel {
   private long retryDelayNanos;
   private long refusalNanos;
   private long pendingBytes;
+  private boolean isOverloaded;
+  private boolean isCongested;
 
   /** The slices before this one have waited for the target's failover or migration. */
   private long inheritedEndSequence;
@@ -152,7 +154,9 @@ public final class Channel {
     pendingBytes -= freedBytes;
     if (backlog != null && freedBytes > 0) {
       backlog.recordAcknowledgement(freedBytes);
-      outbox.extendThrottling();
+      if (isOverloaded) {
+        outbox.extendThrottling();
+      }
       if (pendingBytes == 0) {
         setBacklog(null);
       }
@@ -206,6 +210,16 @@ public final class Channel {
     openRecordCount = 0;
   }
 
+  /** The refusals of an overloaded target block the outbox, wherever that target then runs. */
+  void setOverloaded(boolean isOverloaded) {
+    this.isOverloaded = isOverloaded;
+    setBacklog(backlog);
+  }
+
+  boolean isOverloaded() {
+    return isOverloaded;
+  }
+
   void skipAhead() {
     nextSequence = Discontinuity.skipAhead(nextSequence);
   }
@@ -252,14 +266,17 @@ public final class Channel {
     setBacklog(current);
     current.recordRefusal(nowNanos, pendingBytes);
     if (current.isTargetOverloaded()) {
-      outbox.startThrottling();
+      isOverloaded = true;
+      outbox.extendThrottling();
       // A target that fails now must not count as overloaded for good.
       setBacklog(new Backlog(/* followsOutage= */ false));
     }
   }
 
   private void setBacklog(@Nullable Backlog next) {
-    outbox.addBacklogCount(Boolean.compare(next != null, backlog != null));
+    boolean wasCongested = isCongested;
+    isCongested = next != null && isOverloaded;
+    outbox.addCongestedCount(Boolean.compare(isCongested, wasCongested));
     backlog = next;
   }
 

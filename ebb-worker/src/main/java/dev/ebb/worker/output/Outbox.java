@@ -25,8 +25,8 @@ import java.util.function.Predicate;
  * processing, so that backpressure cannot deadlock.
  *
  * <p>The limit may be minutes of work for a costly stage. While a later task is overloaded, the
- * outbox therefore <em>throttles</em>: any refusal blocks it, and producers wait until their
- * records are admitted there.
+ * outbox therefore <em>throttles</em>: any refusal by that task blocks it, and producers wait until
+ * their records are admitted there.
  */
 public final class Outbox {
   /** Throttled producers have a backlog of their own, which would fill the outbox at once. */
@@ -54,7 +54,7 @@ public final class Outbox {
   private SliceGroup sliceGroup = new SliceGroup();
   private Set<Integer> tableChains = Set.of();
   private long downstreamBytes;
-  private int backlogCount;
+  private int congestedCount;
   private boolean isThrottling;
   private long throttlingEndMs;
   private long timeMs;
@@ -151,23 +151,27 @@ public final class Outbox {
     return isCongested() || downstreamBytes >= limitBytes.getAsLong();
   }
 
-  /** Returns whether the outbox throttles, and a later task has refused some of its slices. */
+  /** Returns whether an overloaded task has refused some of its slices. */
   public boolean isCongested() {
-    return isThrottling && backlogCount > 0;
+    return congestedCount > 0;
   }
 
   public boolean isThrottling() {
     return isThrottling;
   }
 
+  /** Continues the throttling of the previous owner, who does not say which tasks caused it. */
   public void startThrottling() {
-    isThrottling = true;
     extendThrottling();
+    channels.forEach(channel -> channel.setOverloaded(true));
   }
 
   public void advanceTime(long nowMs) {
     timeMs = nowMs;
-    isThrottling &= nowMs < throttlingEndMs;
+    if (isThrottling && nowMs >= throttlingEndMs) {
+      isThrottling = false;
+      channels.forEach(channel -> channel.setOverloaded(false));
+    }
   }
 
   public long getSizeBytes() {
@@ -180,14 +184,14 @@ public final class Outbox {
 
   /**
    * Returns the ends of the channels on which ingress records are still to reach their key's task,
-   * or of all while it throttles.
+   * and of those to overloaded tasks.
    */
   public List<Mark> markIngressInTransit() {
     if (!hasIngressInTransit() && !isThrottling) {
       return List.of();
     }
     return markChannels(
-        channel -> carriesIngressByChain[channel.getTarget().chain()] || isThrottling);
+        channel -> carriesIngressByChain[channel.getTarget().chain()] || channel.isOverloaded());
   }
 
   /** Returns the ends of the channels that have unacknowledged slices. */
@@ -305,11 +309,12 @@ public final class Outbox {
     return channel.getTarget().chain() != task.chain();
   }
 
-  void addBacklogCount(int difference) {
-    backlogCount += difference;
+  void addCongestedCount(int difference) {
+    congestedCount += difference;
   }
 
   void extendThrottling() {
+    isThrottling = true;
     throttlingEndMs = timeMs + THROTTLING_HOLD_MS;
   }
 

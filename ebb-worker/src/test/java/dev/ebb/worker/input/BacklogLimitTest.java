@@ -22,6 +22,22 @@ class BacklogLimitTest {
   }
 
   @Test
+  void admitsAFlushIntervalOfInputAfterAShortCongestionButNotAfterALongOne() {
+    var limit = new BacklogLimit();
+    for (int second = 0; second < 10; second++) {
+      limit.recordThroughput(/* recordCount= */ 30_000, /* executionNanos= */ 100_000_000);
+    }
+
+    recordCongestedSecond(limit);
+    assertThat(limit.isReachedBy(2900)).isFalse();
+
+    for (int second = 0; second < 15; second++) {
+      recordCongestedSecond(limit);
+    }
+    assertThat(limit.isReachedBy(1)).isTrue();
+  }
+
+  @Test
   void limitsIngressToAThirdOfTheLatestThroughputAndAlwaysAdmitsOneBatch() {
     var limit = new BacklogLimit();
     assertThat(limit.isIngressLimitReachedBy(100_000)).isFalse();
@@ -32,5 +48,12 @@ class BacklogLimitTest {
 
     limit.recordThroughput(/* recordCount= */ 1, /* executionNanos= */ 900_000_000);
     assertThat(limit.isIngressLimitReachedBy(0)).isFalse();
+  }
+
+  private static void recordCongestedSecond(BacklogLimit limit) {
+    limit.recordThroughput(/* recordCount= */ 0, /* executionNanos= */ 0);
+    for (int tick = 0; tick < 10; tick++) {
+      limit.recordTick(/* isOutboxCongested= */ true);
+    }
   }
 }

@@ -19,6 +19,17 @@ class BacklogTest {
     assertThat(backlog.isTargetOverloaded()).as(description).isEqualTo(isOverloaded);
   }
 
+  @ParameterizedTest(name = "after {0} ms")
+  @CsvSource({"500, false", "1000, false", "3000, true"})
+  void toleratesABacklogOfFiveSecondsOnlyBriefly(int elapsedMs, boolean isOverloaded) {
+    var backlog = new Backlog(/* followsOutage= */ false);
+    backlog.recordRefusal(0, 5000);
+    backlog.recordAcknowledgement(/* freedBytes= */ elapsedMs);
+    backlog.recordRefusal(Duration.ofMillis(elapsedMs).toNanos(), 5000);
+
+    assertThat(backlog.isTargetOverloaded()).isEqualTo(isOverloaded);
+  }
+
   @ParameterizedTest(name = "a recovered target that {0}")
   @CsvSource({
     "starts slowly, 1, 100, false",
