@@ -21,8 +21,14 @@ import org.jspecify.annotations.Nullable;
  * to be redirected, and its retry at the leader is then a duplicate.
  */
 final class ProducerRedirects {
-  /** About the time of one client's handshake. Many at once would all take as long as their sum. */
-  private static final long REDIRECT_INTERVAL_NANOS = Duration.ofMillis(40).toNanos();
+  /** Just below a flush interval, in which a paced producer sends one request. */
+  private static final long STEP_NANOS = Duration.ofMillis(80).toNanos();
+
+  /**
+   * The first handshakes may run cold code, and many at once would all take as long as their sum.
+   * But each step costs both workers further commits, so there are few.
+   */
+  private static final int GROWTH_PER_STEP = 4;
 
   /** By then all producers are redirected, since a drained worker may exit soon after. */
   private static final long MAX_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
@@ -100,7 +106,8 @@ final class ProducerRedirects {
       if (redirectsAll || elapsedNanos >= MAX_DELAY_NANOS) {
         return true;
       }
-      if (elapsedNanos >= redirectedSessionIds.size() * REDIRECT_INTERVAL_NANOS) {
+      long stepCount = elapsedNanos / STEP_NANOS;
+      if (redirectedSessionIds.size() < Math.pow(GROWTH_PER_STEP, (double) stepCount)) {
         redirectedSessionIds.add(sessionId);
       }
       return redirectedSessionIds.contains(sessionId);

@@ -32,13 +32,19 @@ final class ProducerRedirectsTest {
       new ProducerRedirects(simulation.addMachine("worker").getLoop(), leader);
 
   @Test
-  void redirectsOneConnectionAtATimeAndForwardsAllBatches() {
+  void redirectsConnectionsInGrowingStepsAndForwardsAllBatches() {
     assertThat(sendBatches(1, 2, 3, 1))
         .containsExactly(REDIRECT, ACKNOWLEDGEMENT, ACKNOWLEDGEMENT, REDIRECT);
 
-    simulation.runFor(Duration.ofMillis(50));
-    assertThat(sendBatches(1, 2, 3)).containsExactly(REDIRECT, REDIRECT, ACKNOWLEDGEMENT);
-    assertThat(leader.batches).hasSize(7);
+    simulation.runFor(Duration.ofMillis(100));
+    assertThat(sendBatches(1, 2, 3, 4, 5))
+        .containsExactly(REDIRECT, REDIRECT, REDIRECT, REDIRECT, ACKNOWLEDGEMENT);
+    assertThat(leader.batches).hasSize(9);
+
+    simulation.runFor(Duration.ofMillis(100));
+    assertThat(sendBatches(LongStream.rangeClosed(1, 20).toArray()))
+        .filteredOn(REDIRECT::equals)
+        .hasSize(16);
 
     simulation.runFor(Duration.ofSeconds(1));
     assertThat(sendBatches(LongStream.range(0, 100).toArray())).containsOnly(REDIRECT);
