@@ -62,6 +62,7 @@ final class Leader implements Sessions.WorkerListener, AutoCloseable {
   private final SlowLinkDetector slowLinks;
   private final Sessions sessions;
   private final LogMaintenance logMaintenance;
+  private final ArrivalLimits arrivals;
   private final StandbyPlacement standbys;
   private final Recovery recovery;
   private final HistoryVerifier verifier;
@@ -125,7 +126,8 @@ final class Leader implements Sessions.WorkerListener, AutoCloseable {
             proposer,
             () -> state.getRecovery().isListingSegments() ? List.of() : state.listLogs());
     metadataRecovery = new MetadataRecovery(loop, network, state, proposer, logMaintenance);
-    standbys = new StandbyPlacement(loop, state, reports, sessions::send);
+    arrivals = new ArrivalLimits(loop, state, reports);
+    standbys = new StandbyPlacement(loop, state, reports, arrivals, sessions::send);
     recovery =
         new Recovery(
             loop,
@@ -137,7 +139,7 @@ final class Leader implements Sessions.WorkerListener, AutoCloseable {
             standbys,
             verifier::isInUploadedSnapshot);
     detector.setFailureListener(this::prepareFailover);
-    migrations = new MigrationScheduler(loop, state, reports, sessions::send);
+    migrations = new MigrationScheduler(loop, state, reports, arrivals, standbys, sessions::send);
     provisioning =
         new Provisioning(
             loop, state, verifier, proposer, environment.provisioner(), sessions::isConnected);
@@ -197,6 +199,7 @@ final class Leader implements Sessions.WorkerListener, AutoCloseable {
     sessions.broadcastConnectors();
     commands.forEach(this::announceAllocation);
     monitor.recordChanges(commands, changes);
+    arrivals.recordRoutes(changes.routes());
     boolean haveMembersChanged = !changes.members().isEmpty();
     if (haveMembersChanged) {
       changes.members().forEach(detector::watch);
@@ -293,6 +296,7 @@ final class Leader implements Sessions.WorkerListener, AutoCloseable {
   @Override
   public void onStandbysReady(Incarnation worker, List<Route> sources) {
     standbys.recordReadyStandbys(worker, sources);
+    migrations.startMigrations();
   }
 
   @Override
@@ -313,6 +317,9 @@ final class Leader implements Sessions.WorkerListener, AutoCloseable {
         reports.addTraffic(worker, message.traffic());
         monitor.recordReport(worker.node(), report, message.usage());
         tableLoads.addReport(report).ifPresent(sessions::broadcast);
+        if (arrivals.recordReport(worker, report)) {
+          migrations.startMigrations();
+        }
       } catch (IllegalArgumentException e) {
         LOG.warn("Ignoring a report: {}", e.getMessage());
       }
@@ -323,9 +330,6 @@ final class Leader implements Sessions.WorkerListener, AutoCloseable {
     requestPlan();
     provisioning.reconcile();
     migrations.repeatRequests();
-    if (config.keepsStandbys()) {
-      standbys.assignStandbys(plan.placement(), migrations::findTarget);
-    }
   }
 
   /** A failover needs nothing from the worker, while migrations would have to use its network. */
@@ -403,6 +407,10 @@ final class Leader implements Sessions.WorkerListener, AutoCloseable {
     // A task that the plan leaves in place may have moved meanwhile, and must not return.
     var plannedMoves = new HashMap<>(plan.placement());
     plannedMoves.entrySet().removeAll(snapshot.placement().entrySet());
+    arrivals.updateLimits();
+    if (config.keepsStandbys()) {
+      standbys.assignStandbys(plan, migrations::findTarget);
+    }
     migrations.adoptPlacement(plannedMoves);
     migrations.startMigrations();
     if (isPlanOutdated) {

@@ -7,7 +7,6 @@ import dev.ebb.cluster.control.ControlMessage;
 import dev.ebb.cluster.control.ControlMessage.Migrate;
 import dev.ebb.cluster.control.Route;
 import dev.ebb.cluster.control.TaskReport;
-import dev.ebb.cluster.control.WorkerReport;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.metadata.Member;
 import dev.ebb.coordinator.state.ClusterState;
@@ -17,31 +16,21 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Moves tasks toward the planned placement, a few per worker at a time. Each attempt has one
+ * Moves tasks toward the planned placement, within the {@link ArrivalLimits}. Each attempt has one
  * deadline, which its source enforces. A task whose attempt has failed waits before the next one.
  */
 final class MigrationScheduler {
-  private static final int MIN_INBOUND_LIMIT = 3;
-
-  /** Most of a migration is its target's work, so a source can serve several targets at once. */
-  private static final int OUTBOUND_FACTOR = 2;
-
-  /** A worker can get its share of the tasks in this many rounds, however many they are. */
-  private static final int MAX_ROUND_COUNT = 8;
-
   /** The fixed cost of a migration, in bytes of its copy. */
   private static final double MIGRATION_OVERHEAD_BYTES = 512 << 10;
 
@@ -58,14 +47,13 @@ final class MigrationScheduler {
   private final Membership membership;
   private final OwnershipTable ownerships;
   private final Reports reports;
+  private final ArrivalLimits limits;
+  private final StandbyPlacement standbys;
   private final BiConsumer<Incarnation, ControlMessage> sender;
   private final List<Move> plannedMoves = new ArrayList<>();
   private final SortedMap<TaskId, Migration> migrations = new TreeMap<>();
 
   private final SortedMap<TaskId, Failure> failures = new TreeMap<>();
-
-  /** The most migrations to one worker at a time. */
-  private int inboundLimit = MIN_INBOUND_LIMIT;
 
   private record Move(Route source, Incarnation target) {}
 
@@ -78,11 +66,15 @@ final class MigrationScheduler {
       EventLoop loop,
       ClusterState state,
       Reports reports,
+      ArrivalLimits limits,
+      StandbyPlacement standbys,
       BiConsumer<Incarnation, ControlMessage> sender) {
     this.loop = loop;
     this.membership = state.getMembership();
     this.ownerships = state.getOwnerships();
     this.reports = reports;
+    this.limits = limits;
+    this.standbys = standbys;
     this.sender = sender;
   }
 
@@ -98,31 +90,29 @@ final class MigrationScheduler {
 
   /**
    * Replaces the moves that have not started. Those from the busiest workers go first, except that
-   * draining workers wait for the room that the others make.
+   * draining workers wait for the room that the others make. Each source starts with its moves to
+   * ready standbys.
    */
   void adoptPlacement(Map<TaskId, NodeId> placement) {
     plannedMoves.clear();
-    List<Route> routes = ownerships.listLiveRoutes();
-    int tasksPerWorker = routes.size() / Math.max(1, membership.listRunningWorkers().size());
-    inboundLimit = Math.max(MIN_INBOUND_LIMIT, tasksPerWorker / MAX_ROUND_COUNT);
-    for (Route route : routes) {
+    for (Route route : ownerships.listLiveRoutes()) {
       NodeId node = placement.get(route.task());
       Incarnation target = node == null ? null : membership.getActiveWorker(node);
       if (target != null && !target.equals(route.owner())) {
         plannedMoves.add(new Move(route, target));
       }
     }
-    Comparator<Route> byUrgency =
-        Comparator.<Route, Boolean>comparing(route -> isDraining(route.owner()))
-            .thenComparingDouble(route -> -getLoad(route.owner()))
-            .thenComparingDouble(route -> -computeLoadPerByte(route));
-    plannedMoves.sort(Comparator.comparing(Move::source, byUrgency));
+    plannedMoves.sort(
+        Comparator.<Move, Boolean>comparing(move -> isDraining(move.source().owner()))
+            .thenComparingDouble(move -> -reports.getWorkerLoad(move.source().owner()))
+            .thenComparing(this::needsSeed)
+            .thenComparingDouble(move -> -computeLoadPerByte(move.source())));
   }
 
   void recordAbort(ControlMessage.MigrationAborted abort) {
     Migration migration = migrations.get(abort.task());
     if (migration != null && migration.attemptId() == abort.attemptId()) {
-      migrations.remove(abort.task());
+      endMigration(abort.task());
       recordFailure(migration.move(), abort.reason());
       startMigrations();
     }
@@ -154,27 +144,17 @@ final class MigrationScheduler {
   void startMigrations() {
     retireMigrations();
     plannedMoves.removeIf(this::isObsolete);
-    var outboundCounts = new HashMap<Incarnation, Integer>();
-    var inboundCounts = new HashMap<Incarnation, Integer>();
-    Consumer<Move> moveCounter =
-        move -> {
-          // A move that waits for its target's warm-up must not keep its source from making others.
-          outboundCounts.merge(
-              move.source().owner(), isWarmingUp(move.target()) ? 0 : 1, Integer::sum);
-          inboundCounts.merge(move.target(), 1, Integer::sum);
-        };
-    migrations.values().forEach(migration -> moveCounter.accept(migration.move()));
     for (Move move : plannedMoves) {
-      Route source = move.source();
-      if (outboundCounts.getOrDefault(source.owner(), 0) < OUTBOUND_FACTOR * inboundLimit
-          && inboundCounts.getOrDefault(move.target(), 0)
-              < (isWarmingUp(move.target()) ? MAX_ROUND_COUNT : 1) * inboundLimit
-          && isFreeToMove(source)
-          && isListening(move.target())) {
-        moveCounter.accept(move);
+      if (isFreeToMove(move.source())
+          && isListening(move.target())
+          && limits.tryStartMove(move.source(), move.target(), needsSeed(move))) {
         startMigration(move);
       }
     }
+  }
+
+  private boolean needsSeed(Move move) {
+    return !move.target().equals(standbys.findReadyStandby(move.source()));
   }
 
   private boolean isFreeToMove(Route route) {
@@ -188,6 +168,11 @@ final class MigrationScheduler {
     sendRequest(migration);
   }
 
+  private void endMigration(TaskId task) {
+    migrations.remove(task);
+    limits.endMove(task);
+  }
+
   private boolean isDraining(Incarnation worker) {
     return membership.getStatus(worker) == Member.Status.DRAINING;
   }
@@ -198,14 +183,6 @@ final class MigrationScheduler {
     return report == null
         ? 0
         : report.executionNanos() / (report.cachedBytes() + MIGRATION_OVERHEAD_BYTES);
-  }
-
-  private double getLoad(Incarnation worker) {
-    WorkerReport report = reports.getWorkerReport(worker);
-    return report == null
-        ? 0
-        : (double) report.cpuTime().servingNanos()
-            / Math.max(1, report.intervalNanos() * report.coreCount());
   }
 
   /** A task that does not run repeats its recovery on the target, so only a drain moves it. */
@@ -222,12 +199,6 @@ final class MigrationScheduler {
     return reports.getWorkerReport(worker) != null;
   }
 
-  /** Such a worker reports empty intervals. It receives state, but runs no task yet. */
-  private boolean isWarmingUp(Incarnation worker) {
-    WorkerReport report = reports.getWorkerReport(worker);
-    return report != null && report.intervalNanos() == 0;
-  }
-
   private boolean isObsolete(Move move) {
     Route source = move.source();
     return Objects.requireNonNull(ownerships.getRecord(source.task())).epoch() != source.epoch()
@@ -239,9 +210,9 @@ final class MigrationScheduler {
     for (Migration migration : List.copyOf(migrations.values())) {
       Move move = migration.move();
       if (isObsolete(move)) {
-        migrations.remove(move.source().task());
+        endMigration(move.source().task());
       } else if (getRemainingTime(migration).plus(REPORT_MARGIN).isNegative()) {
-        migrations.remove(move.source().task());
+        endMigration(move.source().task());
         recordFailure(move, "its source has not answered");
       }
     }

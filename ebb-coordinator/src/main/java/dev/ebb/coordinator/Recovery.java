@@ -171,12 +171,15 @@ final class Recovery {
 
   private @Nullable Incarnation findStandby(Route source) {
     Incarnation standby = standbys.findReadyStandby(source);
-    return standby != null && canRecoverTasks(standby) ? standby : null;
+    return standby != null && isAvailable(standby) ? standby : null;
   }
 
   private boolean canRecoverTasks(Incarnation worker) {
-    return membership.getStatus(worker) == Member.Status.ACTIVE
-        && sessions.isConnected(worker)
+    return membership.getStatus(worker) == Member.Status.ACTIVE && isAvailable(worker);
+  }
+
+  private boolean isAvailable(Incarnation worker) {
+    return sessions.isConnected(worker)
         && mayGetTasks.test(worker.node())
         && !detector.isAwaitingProbe(worker);
   }

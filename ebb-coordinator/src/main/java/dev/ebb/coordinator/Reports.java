@@ -91,6 +91,15 @@ final class Reports {
     return workers.get(worker);
   }
 
+  /** Returns the fraction of the worker's cores that serving took, or 0 without a report. */
+  double getWorkerLoad(Incarnation worker) {
+    WorkerReport report = workers.get(worker);
+    return report == null
+        ? 0
+        : (double) report.cpuTime().servingNanos()
+            / Math.max(1, report.intervalNanos() * report.coreCount());
+  }
+
   /** Returns what the route's owner said about the task, or null if it has not reported it yet. */
   @Nullable TaskReport getTaskReport(Route route) {
     return tasks.get(new Placement(route.task(), route.owner()));

@@ -2,6 +2,7 @@ package dev.ebb.coordinator;
 
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.metadata.NodeDescriptor;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -13,107 +14,181 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Spreads standbys, so that the tasks of any one worker fail over to many others, outside its zone
- * and its machine. Among equally distant workers, it also evens out their total of standbys.
+ * Spreads standbys, so that the release or the failure of any worker adds little to each other one.
+ * It prefers another zone and another machine, and then the workers that run the task's chain.
+ * Where those lack the room, it uses few others.
  */
 final class StandbySpread {
-  /** What a standby costs besides its task's load, as a fraction of a core. */
+  /** What a standby costs besides its task's work, as a fraction of a core. */
   private static final double FIXED_COST = 0.01;
 
   /** The weight of all of a worker's standbys, against those that one failure would promote. */
-  private static final double TOTAL_WEIGHT = 0.25;
+  private static final double TOTAL_WEIGHT = 0.1;
 
-  /** A standby moves only if that gains this multiple of its cost, since it is seeded again. */
-  private static final double MIN_GAIN = 1.5;
+  /** A worker that runs no task of a chain would compile it, and open further links. */
+  private static final double OTHER_CHAIN_COST = 0.2;
 
-  /** A choice in a larger cluster compares a random sample of this size. */
+  /** The further cost of a chain's first standby on such a worker. */
+  private static final double FIRST_STANDBY_COST = 0.3;
+
+  /** A new JVM can absorb neither a large seed nor a failover. */
+  private static final double NEW_WORKER_COST = 0.5;
+
+  /** Up to this load after a failover, a holder soon clears the backlog. */
+  private static final double MAX_FAILOVER_LOAD = 0.85;
+
+  private static final double OVERLOAD_WEIGHT = 4;
+
+  /** A smaller difference between two loads does not pay for a seed. */
+  private static final double LOAD_MARGIN = 0.1;
+
+  /** A small standby also moves if that saves this part of its cost, and {@link #FIXED_COST}. */
+  private static final double MIN_GAIN = 0.5;
+
+  /** A choice in a larger cluster compares random samples of this size. */
   private static final int MAX_CANDIDATE_COUNT = 32;
 
-  private record Pair(Incarnation owner, Incarnation worker) {}
+  /**
+   * A worker that may hold standbys, with the load and the chains of its intended tasks.
+   *
+   * @param speed in average cores
+   */
+  record Candidate(
+      NodeDescriptor descriptor, double load, double speed, Set<Integer> chains, boolean isNew) {
+    Incarnation getWorker() {
+      return descriptor.incarnation();
+    }
+  }
 
-  private final List<NodeDescriptor> workers;
-  private final Map<Incarnation, NodeDescriptor> descriptors = new HashMap<>();
+  /**
+   * A task that has or needs a standby.
+   *
+   * @param work the average cores that it would take of its holder after a failover
+   * @param isLarge whether a seed is a load for the holder
+   */
+  record Task(NodeDescriptor owner, int chain, double work, boolean isLarge) {}
+
+  private record Pair(Incarnation owner, Incarnation holder) {}
+
+  private record ChainHolder(int chain, Incarnation holder) {}
+
+  private final List<Candidate> candidates;
+  private final Map<Incarnation, Candidate> candidatesByWorker = new HashMap<>();
+  private final Map<Integer, List<Candidate>> hostsByChain = new HashMap<>();
   private final RandomGenerator random;
+  private final Map<Pair, Double> pairWork = new HashMap<>();
   private final Map<Pair, Double> pairCosts = new HashMap<>();
   private final Map<Incarnation, Double> totalCosts = new HashMap<>();
-  private final Set<Incarnation> busyWorkers = new HashSet<>();
+  private final Set<ChainHolder> chainHolders = new HashSet<>();
 
-  StandbySpread(List<NodeDescriptor> workers, RandomGenerator random) {
-    this.workers = workers;
+  StandbySpread(List<Candidate> candidates, RandomGenerator random) {
+    this.candidates = candidates;
     this.random = random;
-    workers.forEach(worker -> descriptors.put(worker.incarnation(), worker));
+    for (Candidate candidate : candidates) {
+      candidatesByWorker.put(candidate.getWorker(), candidate);
+      for (int chain : candidate.chains) {
+        hostsByChain.computeIfAbsent(chain, _ -> new ArrayList<>()).add(candidate);
+      }
+    }
   }
 
-  /** Counts a standby on {@code worker} of a task that uses {@code taskLoad} of a core. */
-  void addStandby(Incarnation owner, Incarnation worker, double taskLoad) {
-    addCost(owner, worker, FIXED_COST + taskLoad);
+  void addStandby(Task task, Incarnation holder) {
+    adjustTotals(task, holder, 1);
+    chainHolders.add(new ChainHolder(task.chain, holder));
   }
 
-  /** Moves no standby to {@code worker}, since a seed would delay its other new work. */
-  void markBusy(Incarnation worker) {
-    busyWorkers.add(worker);
+  void removeStandby(Task task, Incarnation holder) {
+    adjustTotals(task, holder, -1);
   }
 
-  /** Chooses and counts a standby. Returns null if there is no worker but {@code excluded}. */
-  @Nullable Incarnation chooseWorker(
-      NodeDescriptor owner, double taskLoad, @Nullable Incarnation excluded) {
-    NodeDescriptor best = findBestWorker(owner, excluded);
-    if (best == null) {
+  /** Returns the best holder, or null if there is no worker but the owner and {@code excluded}. */
+  @Nullable Incarnation chooseHolder(Task task, @Nullable Incarnation excluded) {
+    Candidate best = findBestCandidate(task, excluded);
+    return best == null ? null : best.getWorker();
+  }
+
+  /**
+   * Returns a holder that is worth another seed, or null. The standby on {@code current} must have
+   * been removed. A large one moves only to a more distant holder, or from one that a failover
+   * would overload.
+   */
+  @Nullable Incarnation findBetterHolder(Task task, Incarnation current) {
+    Candidate best = findBestCandidate(task, current);
+    Candidate holder = candidatesByWorker.get(current);
+    if (best == null || holder == null) {
       return null;
     }
-    addStandby(owner.incarnation(), best.incarnation(), taskLoad);
-    return best.incarnation();
+    int distanceGain = getDistance(task, best) - getDistance(task, holder);
+    if (distanceGain != 0) {
+      return distanceGain > 0 ? best.getWorker() : null;
+    }
+    double bestLoad = predictFailoverLoad(task, best);
+    boolean relievesHolder =
+        !best.isNew
+            && predictFailoverLoad(task, holder)
+                > Math.max(bestLoad, MAX_FAILOVER_LOAD) + LOAD_MARGIN;
+    boolean evensSpread =
+        !task.isLarge
+            && bestLoad <= MAX_FAILOVER_LOAD
+            && computeSpreadCost(task, holder) - computeSpreadCost(task, best)
+                >= MIN_GAIN * (FIXED_COST + task.work) + FIXED_COST;
+    return relievesHolder || evensSpread ? best.getWorker() : null;
   }
 
-  /** Returns {@code current}, or else a much better worker, to which it moves the standby. */
-  Incarnation improveStandby(NodeDescriptor owner, Incarnation current, double taskLoad) {
-    NodeDescriptor best = findBestWorker(owner, current);
-    NodeDescriptor holder = descriptors.get(current);
-    if (best == null || holder == null || busyWorkers.contains(best.incarnation())) {
-      return current;
-    }
-    double cost = FIXED_COST + taskLoad;
-    int distanceGain = getDistance(owner, best) - getDistance(owner, holder);
-    double scoreGain = getScore(owner, holder) - getScore(owner, best);
-    if (distanceGain < 0
-        || (distanceGain == 0 && scoreGain < MIN_GAIN * (1 + TOTAL_WEIGHT) * cost + FIXED_COST)) {
-      return current;
-    }
-    addCost(owner.incarnation(), current, -cost);
-    addCost(owner.incarnation(), best.incarnation(), cost);
-    return best.incarnation();
-  }
-
-  private @Nullable NodeDescriptor findBestWorker(
-      NodeDescriptor owner, @Nullable Incarnation excluded) {
-    Stream<NodeDescriptor> candidates =
-        workers.size() <= MAX_CANDIDATE_COUNT
-            ? workers.stream()
-            : random.ints(MAX_CANDIDATE_COUNT, 0, workers.size()).mapToObj(workers::get);
-    return candidates
-        .filter(worker -> !worker.incarnation().equals(owner.incarnation()))
-        .filter(worker -> !worker.incarnation().equals(excluded))
+  private @Nullable Candidate findBestCandidate(Task task, @Nullable Incarnation excluded) {
+    return Stream.concat(
+            sampleCandidates(hostsByChain.getOrDefault(task.chain, List.of())),
+            sampleCandidates(candidates))
+        .filter(candidate -> !candidate.getWorker().equals(task.owner.incarnation()))
+        .filter(candidate -> !candidate.getWorker().equals(excluded))
         .min(
-            Comparator.<NodeDescriptor>comparingInt(worker -> -getDistance(owner, worker))
-                .thenComparingDouble(worker -> getScore(owner, worker)))
+            Comparator.<Candidate>comparingInt(candidate -> -getDistance(task, candidate))
+                .thenComparingDouble(candidate -> computeCost(task, candidate)))
         .orElse(null);
   }
 
-  private double getScore(NodeDescriptor owner, NodeDescriptor worker) {
-    return pairCosts.getOrDefault(new Pair(owner.incarnation(), worker.incarnation()), 0.0)
-        + TOTAL_WEIGHT * totalCosts.getOrDefault(worker.incarnation(), 0.0);
+  private Stream<Candidate> sampleCandidates(List<Candidate> all) {
+    return all.size() <= MAX_CANDIDATE_COUNT
+        ? all.stream()
+        : random.ints(MAX_CANDIDATE_COUNT, 0, all.size()).mapToObj(all::get);
   }
 
-  private void addCost(Incarnation owner, Incarnation worker, double cost) {
-    pairCosts.merge(new Pair(owner, worker), cost, Double::sum);
-    totalCosts.merge(worker, cost, Double::sum);
+  private double computeCost(Task task, Candidate candidate) {
+    return computeSpreadCost(task, candidate)
+        + OVERLOAD_WEIGHT * Math.max(0, predictFailoverLoad(task, candidate) - MAX_FAILOVER_LOAD)
+        + (task.isLarge && candidate.isNew ? NEW_WORKER_COST : 0);
+  }
+
+  private double computeSpreadCost(Task task, Candidate candidate) {
+    Incarnation holder = candidate.getWorker();
+    double cost =
+        pairCosts.getOrDefault(new Pair(task.owner.incarnation(), holder), 0.0)
+            + TOTAL_WEIGHT * totalCosts.getOrDefault(holder, 0.0);
+    if (!candidate.chains.contains(task.chain)) {
+      boolean isFirst = !chainHolders.contains(new ChainHolder(task.chain, holder));
+      cost += OTHER_CHAIN_COST + (isFirst ? FIRST_STANDBY_COST : 0);
+    }
+    return cost;
+  }
+
+  /** Returns the load of {@code candidate} with this task and its others of the same owner. */
+  private double predictFailoverLoad(Task task, Candidate candidate) {
+    var pair = new Pair(task.owner.incarnation(), candidate.getWorker());
+    return candidate.load + (pairWork.getOrDefault(pair, 0.0) + task.work) / candidate.speed;
+  }
+
+  private void adjustTotals(Task task, Incarnation holder, int sign) {
+    var pair = new Pair(task.owner.incarnation(), holder);
+    pairWork.merge(pair, sign * task.work, Double::sum);
+    pairCosts.merge(pair, sign * (FIXED_COST + task.work), Double::sum);
+    totalCosts.merge(holder, sign * (FIXED_COST + task.work), Double::sum);
   }
 
   /** Returns 2 for different zones, 1 for different machines of one zone, and otherwise 0. */
-  private static int getDistance(NodeDescriptor first, NodeDescriptor second) {
-    if (!first.getZoneName().equals(second.getZoneName())) {
+  private static int getDistance(Task task, Candidate candidate) {
+    if (!task.owner.getZoneName().equals(candidate.descriptor.getZoneName())) {
       return 2;
     }
-    return first.getMachineName().equals(second.getMachineName()) ? 0 : 1;
+    return task.owner.getMachineName().equals(candidate.descriptor.getMachineName()) ? 0 : 1;
   }
 }

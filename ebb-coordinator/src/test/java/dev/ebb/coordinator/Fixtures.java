@@ -45,7 +45,7 @@ public final class Fixtures {
         INTERVAL_NANOS,
         1,
         busyNanos,
-        0,
+        load < 1 ? 0 : busyNanos,
         CpuTime.ofLoop(busyNanos),
         0,
         0,

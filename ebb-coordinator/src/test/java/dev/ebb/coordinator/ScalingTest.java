@@ -48,7 +48,7 @@ class ScalingTest {
     cluster.scale(4);
     cluster.waitForWorkers(4);
     cluster.waitForStatus(90, each -> each.migrations().completed() == 18);
-    assertThat(source.maxOutgoingCount).isEqualTo(6);
+    assertThat(source.maxOutgoingCount).isBetween(2, 16);
 
     cluster.scale(2);
     ClusterStatus status = cluster.waitForWorkers(2);

@@ -142,6 +142,7 @@ public final class CostBasedPlanner implements Planner {
     return new Plan(
         solution.workerCount(),
         MoveScheduler.scheduleMoves(estimate, snapshot, solution.placement()),
+        MoveScheduler.listOwners(solution.placement()),
         snapshot.listActiveWorkers().stream()
             .map(WorkerSlot::node)
             .filter(node -> solution.placement().findBin(node) == null)

@@ -28,9 +28,8 @@ public final class MoveScheduler {
   /** Returns every task's worker after the next moves toward {@code intended}. */
   public static SortedMap<TaskId, NodeId> scheduleMoves(
       Estimate estimate, ClusterSnapshot snapshot, Placement intended) {
-    var owners = new TreeMap<TaskId, NodeId>();
     if (intended.countBins() == 0) {
-      return owners;
+      return listOwners(intended);
     }
     Placement next = estimate.placement().copyAtRate(intended.getModel().getRate());
     boolean hasBacklog = estimate.demand() != null && estimate.demand().backlogRecords() > 0;
@@ -80,8 +79,15 @@ public final class MoveScheduler {
         recordMove.accept(task, node);
       }
     }
-    next.getBins()
-        .forEach(bin -> bin.listTasks().forEach(task -> owners.put(task.id(), getNode(bin))));
+    return listOwners(next);
+  }
+
+  /** Returns the worker of each task that has one in {@code placement}. */
+  public static SortedMap<TaskId, NodeId> listOwners(Placement placement) {
+    var owners = new TreeMap<TaskId, NodeId>();
+    for (Bin bin : placement.getBins()) {
+      bin.listTasks().forEach(task -> owners.put(task.id(), getNode(bin)));
+    }
     return owners;
   }
 

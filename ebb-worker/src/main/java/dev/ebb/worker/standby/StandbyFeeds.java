@@ -132,7 +132,7 @@ public final class StandbyFeeds {
   }
 
   private boolean keepsStores() {
-    return keepsStandbys && worker.control().getSelf().status() == Member.Status.ACTIVE;
+    return keepsStandbys;
   }
 
   private void followAssignment(TaskId task, Incarnation holder, long nowNanos) {

@@ -28,9 +28,6 @@ public final class WarmUpController implements ControlPlane.Listener, AutoClosea
 
   private static final Duration TIMEOUT = Duration.ofSeconds(15);
 
-  /** By this time after the warm-up, the worker has compiled the code that was left. */
-  private static final Duration RAMP_DURATION = Duration.ofSeconds(15);
-
   /** The sampled task can delete its checkpoint while an attempt reads it. */
   private static final int MAX_ATTEMPT_COUNT = 3;
 
@@ -42,7 +39,6 @@ public final class WarmUpController implements ControlPlane.Listener, AutoClosea
 
   private final WorkerServices worker;
   private final ControlPlane control;
-  private final TaskTable table;
   private final @Nullable WarmUpRunner runner;
   private final Cancellable server;
   private final List<Runnable> waiters = new ArrayList<>();
@@ -51,14 +47,12 @@ public final class WarmUpController implements ControlPlane.Listener, AutoClosea
   private volatile boolean isActive;
   private boolean isInterruptible;
   private @Nullable SampleCollector collector;
-  private @Nullable HandoverRamp ramp;
   private Cancellable run = () -> {};
 
   /** {@code runner} is null if the JVM is not new. */
   public WarmUpController(WorkerServices worker, TaskTable table, @Nullable WarmUpRunner runner) {
     this.worker = worker;
     this.runner = runner;
-    this.table = table;
     control = worker.control();
     state = runner == null ? State.ENDED : State.COLD;
     server =
@@ -81,9 +75,6 @@ public final class WarmUpController implements ControlPlane.Listener, AutoClosea
   }
 
   private void endWarmUp() {
-    if (isRunning()) {
-      worker.loop().schedule(RAMP_DURATION, () -> ramp = null);
-    }
     state = State.ENDED;
     if (collector != null) {
       collector.cancel();
@@ -91,12 +82,7 @@ public final class WarmUpController implements ControlPlane.Listener, AutoClosea
     run.cancel();
     run = () -> {};
     while (!waiters.isEmpty()) {
-      Runnable waiter = waiters.removeFirst();
-      if (ramp == null) {
-        waiter.run();
-      } else {
-        ramp.addHandover(waiter);
-      }
+      waiters.removeFirst().run();
     }
   }
 
@@ -191,9 +177,6 @@ public final class WarmUpController implements ControlPlane.Listener, AutoClosea
             .filter(Objects::nonNull)
             .toList();
     if (runner != null && isRunning() && !topologies.isEmpty()) {
-      ramp =
-          new HandoverRamp(
-              worker.loop(), () -> table.getQueueDelay().compareTo(control.getFlushInterval()) > 0);
       run =
           runner.start(
               versions.getDeployment(),
