@@ -6,6 +6,10 @@ import dev.ebb.cluster.control.Route;
 import dev.ebb.cluster.control.TaskReport;
 import dev.ebb.cluster.control.WorkerReport;
 import dev.ebb.cluster.io.EventLoop;
+import dev.ebb.coordinator.ArrivalLedger.Absorption;
+import dev.ebb.coordinator.ArrivalLedger.Arrival;
+import dev.ebb.coordinator.ArrivalLedger.Claim;
+import dev.ebb.coordinator.ArrivalLedger.Kind;
 import dev.ebb.coordinator.state.ClusterState;
 import dev.ebb.coordinator.state.Membership;
 import dev.ebb.coordinator.state.OwnershipTable;
@@ -16,7 +20,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,16 +56,17 @@ final class ArrivalLimits {
   /** The moves from a worker with a higher load are urgent, and it has absorbed no arrival. */
   private static final double BUSY_LOAD = 0.8;
 
+  private static final double URGENT_WORKER_FACTOR = 2;
   private static final double URGENT_CLUSTER_FACTOR = 4;
 
   /** An operator's drain can have a deadline, so its capacities rise by 1 in this time. */
   private static final long DRAIN_STEP_NANOS = Duration.ofSeconds(3).toNanos();
 
-  /** A seed that takes longer is stalled, or so slow that it costs little. */
-  private static final long MAX_SEED_NANOS = Duration.ofSeconds(10).toNanos();
+  /** An arrival that takes longer is stalled, or so slow that it costs little. */
+  private static final Duration TIMEOUT = Duration.ofSeconds(15);
 
   /** The longest time that a worker's first task waits for the seeds of its other tasks. */
-  private static final long MAX_PREPARATION_NANOS = Duration.ofSeconds(5).toNanos();
+  private static final Duration PREPARATION_TIMEOUT = Duration.ofSeconds(5);
 
   /** For this time after its first task, a worker still compiles code. */
   private static final long NEW_WORKER_NANOS = Duration.ofSeconds(30).toNanos();
@@ -85,57 +89,14 @@ final class ArrivalLimits {
     }
   }
 
-  /**
-   * How long an arrival counts after its end. An earlier report hardly shows its effect, and a
-   * target can stay busy for other reasons.
-   */
-  private enum Absorption {
-    NONE(0, 0),
-    WARM(300, 3000),
-    /** The target compiles code. An urgent move waits no longer than for a warm one. */
-    COLD(1000, 10_000);
-
-    private final long minNanos;
-    private final long maxNanos;
-
-    Absorption(long minMs, long maxMs) {
-      minNanos = Duration.ofMillis(minMs).toNanos();
-      maxNanos = Duration.ofMillis(maxMs).toNanos();
-    }
-  }
-
-  private enum Kind {
-    INBOUND_MOVES,
-    INBOUND_SEEDS,
-    OUTBOUND_MOVES,
-    OUTBOUND_SEEDS,
-    CLUSTER_HANDOVERS,
-    CLUSTER_SEEDS
-  }
-
-  private record Counter(Kind kind, @Nullable Incarnation worker) {}
-
-  /** Adds {@code weight} to {@code counter}, whose sum must then be at most {@code capacity}. */
-  private record Claim(Counter counter, double weight, double capacity) {
-    Claim(Kind kind, @Nullable Incarnation worker, double weight, double capacity) {
-      this(new Counter(kind, worker), weight, capacity);
-    }
-  }
-
-  /** {@code expiryNanos} is null for a move, which has a deadline of its own. */
-  private record Arrival(
-      Incarnation target, List<Claim> claims, Absorption absorption, @Nullable Long expiryNanos) {}
-
-  private record EndedArrival(Arrival arrival, long endNanos) {}
+  /** The weight of a move for its two workers, and those of its parts for the cluster. */
+  private record MoveWeights(double move, double seed, double handover) {}
 
   private final EventLoop loop;
   private final Membership membership;
   private final OwnershipTable ownerships;
   private final Reports reports;
-  private final Map<Counter, Double> weights = new HashMap<>();
-  private final Map<TaskId, Arrival> moves = new HashMap<>();
-  private final Map<TaskId, Arrival> seeds = new HashMap<>();
-  private final Map<Incarnation, List<EndedArrival>> endedArrivals = new HashMap<>();
+  private final ArrivalLedger ledger;
   private final Map<Incarnation, Set<Integer>> compiledChains = new HashMap<>();
   private final Map<Incarnation, Long> firstTaskNanos = new HashMap<>();
   private final Map<Incarnation, Long> lastTaskNanos = new HashMap<>();
@@ -148,6 +109,7 @@ final class ArrivalLimits {
     this.membership = state.getMembership();
     this.ownerships = state.getOwnerships();
     this.reports = reports;
+    ledger = new ArrivalLedger(loop);
     recordRoutes(ownerships.listLiveRoutes());
     firstTaskNanos.replaceAll((_, nanos) -> nanos - NEW_WORKER_NANOS);
     updateLimits();
@@ -160,15 +122,7 @@ final class ArrivalLimits {
         Math.min(
             SMALL_WEIGHT,
             (double) MAX_ROUND_COUNT * workerCount / Math.max(1, ownerships.getRecords().size()));
-    long nowNanos = loop.getNanoTime();
-    for (TaskId task : List.copyOf(seeds.keySet())) {
-      Arrival seed = seeds.get(task);
-      if (seed != null && seed.expiryNanos != null && nowNanos - seed.expiryNanos >= 0) {
-        releaseClaims(seeds.remove(task));
-      }
-    }
-    List.copyOf(endedArrivals.keySet())
-        .forEach(target -> releaseArrivals(target, each -> each.maxNanos));
+    ledger.releaseOverdueArrivals();
     compiledChains.keySet().removeIf(membership::isFenced);
     firstTaskNanos.keySet().removeIf(membership::isFenced);
     lastTaskNanos.keySet().removeIf(membership::isFenced);
@@ -186,9 +140,11 @@ final class ArrivalLimits {
 
   /** Returns whether {@code report} shows that {@code worker} has absorbed an arrival. */
   boolean recordReport(Incarnation worker, WorkerReport report) {
-    return !report.showsSaturation()
-        && report.getTotalLoad() <= BUSY_LOAD
-        && releaseArrivals(worker, each -> each.minNanos);
+    // The compiler may only fill idle time, but the code is still slow while it does.
+    boolean isCompiling = report.getTotalLoad() > BUSY_LOAD;
+    return !isBusy(worker)
+        && ledger.releaseArrivals(
+            worker, each -> each == Absorption.COLD && isCompiling ? each.maxNanos : each.minNanos);
   }
 
   boolean isServing(Incarnation worker) {
@@ -211,61 +167,64 @@ final class ArrivalLimits {
    */
   boolean tryStartMove(Route source, Incarnation target, boolean needsSeed) {
     Incarnation owner = source.owner();
-    boolean isUrgent =
-        isCordoned(owner) || isSaturated(owner) || reports.getWorkerLoad(owner) > BUSY_LOAD;
+    boolean isUrgent = isCordoned(owner) || isBusy(owner);
+    if (isUrgent) {
+      // The source needs relief, so it does not wait for the target's compiler.
+      long ageNanos = isBusy(target) ? Absorption.WARM.maxNanos : Absorption.COLD.minNanos;
+      ledger.releaseArrivals(target, _ -> ageNanos);
+    } else if (isWarmingUp(target)) {
+      return false; // A move would end the warm-up.
+    }
     boolean isIdle =
         Math.max(reports.getWorkerLoad(owner), reports.getWorkerLoad(target)) <= IDLE_LOAD;
-    // A move ends the warm-up.
-    if (isWarmingUp(target) && !isUrgent) {
-      return false;
-    }
-    if (isUrgent) {
-      releaseArrivals(target, _ -> Absorption.WARM.maxNanos);
-    }
     boolean isFirstOfChain =
         !isIdle && !compiledChains.getOrDefault(target, Set.of()).contains(source.task().chain());
     double seedWeight = needsSeed && isServing(target) ? computeSeedWeight(source) : 0;
     double loadWeight = computeLoadWeight(source, target);
-    double weight = isFirstOfChain ? 1 : Math.max(minMoveWeight, Math.max(seedWeight, loadWeight));
-    double sharedWeight = Math.max(loadWeight, computeIngressWeight(source));
-    double scale = computeDrainScale(owner);
-    // New workers must take their share before the load that they were added for.
-    boolean isHurried = isUrgent || isNew(target);
-    double urgentScale = isHurried ? 2 * scale : 1;
-    double clusterScale = isHurried ? URGENT_CLUSTER_FACTOR * scale : 1;
-    Arrival seed = seeds.get(source.task());
-
-    var claims = new ArrayList<Claim>();
-    claims.add(new Claim(Kind.INBOUND_MOVES, target, weight, scale));
-    if (!isServing(target) && !isSaturated(owner) && !isCordoned(owner)) {
-      claims.add(new Claim(Kind.INBOUND_SEEDS, target, 0, 1)); // Its state precedes its load.
-    } else if (seedWeight > SMALL_WEIGHT && (seed == null || !seed.target.equals(target))) {
-      claims.add(new Claim(Kind.INBOUND_SEEDS, target, seedWeight, urgentScale));
-    }
-    // A move that waits for its target's warm-up must not delay others.
-    if (!isWarmingUp(target)) {
-      claims.add(new Claim(Kind.OUTBOUND_MOVES, owner, weight, SOURCE_CAPACITY * urgentScale));
-      if (seedWeight > SMALL_WEIGHT) {
-        // Standbys cannot use the further 1.
-        double capacity = clusterScale * (computeCapacity(WORKERS_PER_SEED) + 1);
-        claims.add(new Claim(Kind.CLUSTER_SEEDS, null, seedWeight, capacity));
-      } else if (sharedWeight > SMALL_WEIGHT) {
-        double capacity = clusterScale * computeCapacity(WORKERS_PER_HANDOVER);
-        claims.add(new Claim(Kind.CLUSTER_HANDOVERS, null, sharedWeight, capacity));
-      }
-    }
-    if (!tryAddClaims(claims)) {
-      return false;
-    }
-    releaseClaims(seeds.remove(source.task()));
+    var weights =
+        new MoveWeights(
+            isFirstOfChain ? 1 : Math.max(minMoveWeight, Math.max(seedWeight, loadWeight)),
+            seedWeight,
+            Math.max(loadWeight, computeIngressWeight(source)));
     Absorption absorption = Absorption.WARM;
-    if (isIdle && Math.max(weight, sharedWeight) <= SMALL_WEIGHT) {
+    if (isIdle && Math.max(weights.move, weights.handover) <= SMALL_WEIGHT) {
       absorption = Absorption.NONE;
     } else if (isFirstOfChain || (isNew(target) && !isUrgent)) {
       absorption = Absorption.COLD;
     }
-    moves.put(source.task(), new Arrival(target, claims, absorption, null));
-    return true;
+    // New workers must take their share before the load that they were added for.
+    List<Claim> claims = listMoveClaims(source, target, weights, isUrgent || isNew(target));
+    return ledger.tryStartArrival(
+        source.task(), new Arrival(target, /* isMove= */ true, claims, absorption, TIMEOUT));
+  }
+
+  private List<Claim> listMoveClaims(
+      Route source, Incarnation target, MoveWeights weights, boolean isHurried) {
+    Incarnation owner = source.owner();
+    double scale = computeDrainScale(owner);
+    double workerScale = isHurried ? URGENT_WORKER_FACTOR * scale : 1;
+    double clusterScale = isHurried ? URGENT_CLUSTER_FACTOR * scale : 1;
+    boolean hasLargeSeed = weights.seed > SMALL_WEIGHT;
+    var claims = new ArrayList<Claim>();
+    claims.add(new Claim(Kind.INBOUND_MOVES, target, weights.move, scale));
+    if (!isServing(target) && !isSaturated(owner) && !isCordoned(owner)) {
+      claims.add(new Claim(Kind.INBOUND_SEEDS, target, 0, 1)); // Its state precedes its load.
+    } else if (hasLargeSeed && !ledger.hasArrival(source.task(), target, /* isMove= */ false)) {
+      claims.add(new Claim(Kind.INBOUND_SEEDS, target, weights.seed, workerScale));
+    }
+    if (isWarmingUp(target)) {
+      return claims; // A move that waits for its target must not delay others.
+    }
+    claims.add(new Claim(Kind.OUTBOUND_MOVES, owner, weights.move, SOURCE_CAPACITY * workerScale));
+    if (hasLargeSeed) {
+      // Standbys cannot use the further 1.
+      double capacity = clusterScale * (computeCapacity(WORKERS_PER_SEED) + 1);
+      claims.add(new Claim(Kind.CLUSTER_SEEDS, null, weights.seed, capacity));
+    } else if (weights.handover > SMALL_WEIGHT) {
+      double capacity = clusterScale * computeCapacity(WORKERS_PER_HANDOVER);
+      claims.add(new Claim(Kind.CLUSTER_HANDOVERS, null, weights.handover, capacity));
+    }
+    return claims;
   }
 
   /** Counts the seed of a standby until {@link #endSeed}, if all limits admit it. */
@@ -292,75 +251,19 @@ final class ArrivalLimits {
       double capacity = computeCapacity(isRelocation ? WORKERS_PER_RELOCATION : WORKERS_PER_SEED);
       claims.add(new Claim(Kind.CLUSTER_SEEDS, null, weight, capacity));
     }
-    if (!tryAddClaims(claims)) {
-      return false;
-    }
-    long expiryNanos =
-        loop.getNanoTime() + (isPreparation ? MAX_PREPARATION_NANOS : MAX_SEED_NANOS);
     Absorption absorption = isLarge && !isPreparation ? Absorption.WARM : Absorption.NONE;
-    var arrival = new Arrival(holder, claims, absorption, expiryNanos);
-    releaseClaims(seeds.put(source.task(), arrival));
-    return true;
+    Duration timeout = isPreparation ? PREPARATION_TIMEOUT : TIMEOUT;
+    return ledger.tryStartArrival(
+        source.task(), new Arrival(holder, /* isMove= */ false, claims, absorption, timeout));
   }
 
-  void endMove(TaskId task) {
-    startAbsorption(moves.remove(task));
+  void endMove(TaskId task, Incarnation target) {
+    ledger.endArrival(task, target, /* isMove= */ true);
   }
 
   /** Ends the seed of {@code task}, if that goes to {@code holder}. */
   void endSeed(TaskId task, Incarnation holder) {
-    Arrival seed = seeds.get(task);
-    if (seed != null && seed.target.equals(holder)) {
-      startAbsorption(seeds.remove(task));
-    }
-  }
-
-  private void startAbsorption(@Nullable Arrival arrival) {
-    if (arrival != null && arrival.absorption != Absorption.NONE) {
-      endedArrivals
-          .computeIfAbsent(arrival.target, _ -> new ArrayList<>())
-          .add(new EndedArrival(arrival, loop.getNanoTime()));
-    } else {
-      releaseClaims(arrival);
-    }
-  }
-
-  /** Returns whether any arrival at {@code target} had ended {@code ageNanos} ago. */
-  private boolean releaseArrivals(Incarnation target, ToLongFunction<Absorption> ageNanos) {
-    List<EndedArrival> ended = endedArrivals.remove(target);
-    if (ended == null) {
-      return false;
-    }
-    for (EndedArrival each : ended) {
-      if (hasElapsed(each.endNanos, ageNanos.applyAsLong(each.arrival.absorption))) {
-        releaseClaims(each.arrival);
-      } else {
-        endedArrivals.computeIfAbsent(target, _ -> new ArrayList<>()).add(each);
-      }
-    }
-    return endedArrivals.getOrDefault(target, List.of()).size() < ended.size();
-  }
-
-  private boolean tryAddClaims(List<Claim> claims) {
-    for (Claim claim : claims) {
-      if (weights.getOrDefault(claim.counter, 0.0) + claim.weight > claim.capacity + 1e-6) {
-        return false;
-      }
-    }
-    claims.forEach(claim -> addWeight(claim.counter, claim.weight));
-    return true;
-  }
-
-  private void releaseClaims(@Nullable Arrival arrival) {
-    if (arrival != null) {
-      arrival.claims.forEach(claim -> addWeight(claim.counter, -claim.weight));
-    }
-  }
-
-  private void addWeight(Counter counter, double weight) {
-    if (weights.merge(counter, weight, Double::sum) < 1e-9) {
-      weights.remove(counter);
-    }
+    ledger.endArrival(task, holder, /* isMove= */ false);
   }
 
   private double computeCapacity(double workersPerArrival) {
@@ -402,8 +305,12 @@ final class ArrivalLimits {
   private boolean isSettled(Incarnation worker, long settlingNanos) {
     Long taskNanos = lastTaskNanos.get(worker);
     return !isSaturated(worker)
-        && !weights.containsKey(new Counter(Kind.INBOUND_MOVES, worker))
+        && !ledger.hasWeight(Kind.INBOUND_MOVES, worker)
         && (taskNanos == null || hasElapsed(taskNanos, settlingNanos));
+  }
+
+  private boolean isBusy(Incarnation worker) {
+    return isSaturated(worker) || reports.getWorkerLoad(worker) > BUSY_LOAD;
   }
 
   private boolean isSaturated(Incarnation worker) {

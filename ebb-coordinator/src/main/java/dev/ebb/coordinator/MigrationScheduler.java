@@ -112,7 +112,7 @@ final class MigrationScheduler {
   void recordAbort(ControlMessage.MigrationAborted abort) {
     Migration migration = migrations.get(abort.task());
     if (migration != null && migration.attemptId() == abort.attemptId()) {
-      endMigration(abort.task());
+      endMigration(migration.move());
       recordFailure(migration.move(), abort.reason());
       startMigrations();
     }
@@ -168,9 +168,9 @@ final class MigrationScheduler {
     sendRequest(migration);
   }
 
-  private void endMigration(TaskId task) {
-    migrations.remove(task);
-    limits.endMove(task);
+  private void endMigration(Move move) {
+    migrations.remove(move.source().task());
+    limits.endMove(move.source().task(), move.target());
   }
 
   private boolean isDraining(Incarnation worker) {
@@ -210,9 +210,9 @@ final class MigrationScheduler {
     for (Migration migration : List.copyOf(migrations.values())) {
       Move move = migration.move();
       if (isObsolete(move)) {
-        endMigration(move.source().task());
+        endMigration(move);
       } else if (getRemainingTime(migration).plus(REPORT_MARGIN).isNegative()) {
-        endMigration(move.source().task());
+        endMigration(move);
         recordFailure(move, "its source has not answered");
       }
     }

@@ -55,6 +55,16 @@ class ArrivalLimitsTest {
   }
 
   @Test
+  void letsNoStalledMoveBlockItsTargetUntilItsDeadline() {
+    var cluster = SchedulingCluster.createSettled(2, 2, 0.1, LARGE_BYTES);
+    planDrain(cluster, 0, 1, 1);
+
+    cluster.runSeconds(20);
+
+    assertThat(cluster.requests).hasSize(2);
+  }
+
+  @Test
   void limitsTheLargeArrivalsFromOneSource() {
     var cluster = SchedulingCluster.createSettled(24, 8, 0.001, LARGE_BYTES);
     planDrain(cluster, 0, 1, 8);
