@@ -11,9 +11,21 @@ Only the last option was built. The others were compared by what they get wrong.
 | The reader asks the stage to advance | A backward channel in the exchange, new logged inputs, and a round trip for each stage in sequence. |
 | The stage reads the other topics' first links from the summary | Chosen. |
 
-The summary already has those links. No record arrives on them, so their order against the records does not matter, and no format changed. The stage merges them like its own inputs,
-so holds and confirmations apply as if the topics had met before it.
-
-Only the first delaying stage on a path follows, since the later ones take its watermark. A deduplication emits at once, so it does not follow, and can be skipped.
+The summary already has those links. No record arrives on them, so their order against the records does not matter. A deduplication emits at once, so it does not follow, and can be skipped.
 
 With several readers, the stage follows the one that is furthest. Following the slowest would let a delayed or unused topic hold a reader that does not read it.
+
+## The followed time is no watermark
+
+The first version merged the followed links like the stage's own inputs. That [made a periodic feed late](../bugs/event-time/periodic-feed-late-at-own-window.md), and [started holds](../bugs/event-time/follower-takes-other-timeout.md).
+Again only the last option was built.
+
+| Option | What goes wrong |
+| --- | --- |
+| The followed time fires windows, and the stage's own inputs decide what is late | An upload seldom ends at a window's end, so each one loses the rest of a window. |
+| No following if the stage has a reader without the other topic | Adding a sink to a window makes its join wrong after each pause. |
+| The reader waits for twice the age of the stage's last records | A topic that was loaded once with old times stops the reader for good. |
+| The stage reports the followed time as its watermark, without firing | A second window before the join takes that for its own. |
+| A second time in each report, and firing by the age of the last records | Chosen. |
+
+Each delaying stage follows by itself, up to the followed time of the one before it. It fires only when a confirmation lets that time advance, since the records of a resumed topic arrive before the report of its resumption.

@@ -9,4 +9,4 @@
 
 **Test.** `StageSequenceTest` runs eight shapes of stages in sequence with random pauses. The results with an idle timeout of 1 s must equal those with one of an hour. By the earlier rules, each shape differs.
 
-**Cost.** A topic that resumes behind the topics that it is joined with is now late at its first window, and not only at the join. The tasks of such a window also receive those topics' watermarks. Not timed.
+**Cost.** A current topic that resumes with a backlog is [late for the windows that were open](periodic-feed-late-at-own-window.md#what-is-left). The tasks of such a window also receive those topics' watermarks. Not timed.

@@ -21,8 +21,10 @@ import java.util.function.BiFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No watermark passes an output that an earlier stage still holds, and no idle topic holds one. */
@@ -192,30 +194,68 @@ class StageSequenceTest {
     assertThat(cluster.getTexts("out")).contains(text);
   }
 
+  /** The uploads end within windows, and the level is raised between two of them. */
+  @ParameterizedTest
+  @CsvSource({"0, false", "0, true", "1, false", "2, true"})
+  void countsPeriodicUploadsWhoseResultsAreJoinedWithLiveTopic(
+      int raiseIndex, boolean hasSecondWindow) {
+    ManualCluster cluster = createJoinedCounts(hasSecondWindow);
+    cluster.revision = Revision.V4;
+    long firstMs = cluster.timeMs;
+    for (int upload = 0; upload < 6; upload++) {
+      cluster.revision = upload < raiseIndex ? Revision.V4 : Revision.V5;
+      cluster.restartTasks();
+      uploadAfterPause(cluster, 19 * STEP_MS);
+    }
+    long endMs = cluster.timeMs;
+
+    assertThat(sumCountsUntil(cluster, endMs)).isEqualTo(SHARD_COUNT * (endMs - firstMs) / STEP_MS);
+  }
+
+  /** Only the window that was open during the pause has closed. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void countsBacklogOfCurrentTopicBeyondItsOpenWindow(boolean hasSecondWindow) {
+    ManualCluster cluster = createJoinedCounts(hasSecondWindow);
+    long firstMs = cluster.timeMs;
+    sendCurrentTimes(
+        cluster, 3 * WINDOW_MS - Math.floorMod(firstMs, WINDOW_MS) - STEP_MS + 1, 0, 1);
+    uploadAfterPause(cluster, 50 * STEP_MS);
+    long endMs = cluster.timeMs;
+
+    assertThat(sumCountsUntil(cluster, endMs))
+        .isGreaterThanOrEqualTo(SHARD_COUNT * ((endMs - firstMs) / STEP_MS - 1));
+  }
+
   @Test
   @ExpectedToFail(
-      value = "An idle window takes the watermark of the live topic that its results later meet",
+      value = "A current topic that falls silent looks as if it had paused, so its window closes",
       withExceptions = AssertionError.class)
-  void countsPeriodicUploadsWhoseResultsAreJoinedWithLiveTopic() {
-    assertThat(countPeriodicUploads(Revision.LATEST)).hasSize(20).containsOnly("2");
+  void countsBacklogOfCurrentTopicWithinItsOpenWindow() {
+    ManualCluster cluster = createJoinedCounts(/* hasSecondWindow= */ true);
+    long firstMs = cluster.timeMs;
+    sendCurrentTimes(cluster, 2 * WINDOW_MS - Math.floorMod(firstMs, WINDOW_MS) + STEP_MS, 0, 1);
+    uploadAfterPause(cluster, 50 * STEP_MS);
+    long endMs = cluster.timeMs;
+
+    assertThat(sumCountsUntil(cluster, endMs)).isEqualTo(SHARD_COUNT * (endMs - firstMs) / STEP_MS);
   }
 
   @Test
-  void replaysEarlierBlocksThatCountedPeriodicUploads() {
-    assertThat(countPeriodicUploads(Revision.V4)).hasSize(20).containsOnly("2");
+  void keepsJoiningLiveTopicBetweenPeriodicUploads() {
+    ManualCluster cluster = createJoinedCounts(/* hasSecondWindow= */ true);
+    uploadAfterPause(cluster, 19 * STEP_MS);
+
+    sendCurrentTimes(cluster, 4 * WINDOW_MS, 1);
+
+    long lastJoinedMs = Long.parseLong(cluster.getTexts("out").getLast().split(" ", 2)[0]);
+    assertThat(cluster.timeMs - lastJoinedMs).isLessThan(2 * WINDOW_MS);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "An idle window starts a hold when the topic that it follows passes its watermark",
-      withExceptions = AssertionError.class)
-  void keepsJoiningLaggingTopicWhenTheOtherTurnsIdle() {
-    assertThat(measureJoinLagMs(Revision.LATEST)).isLessThan(2 * WINDOW_MS);
-  }
-
-  @Test
-  void replaysEarlierBlocksThatKeptJoiningLaggingTopic() {
-    assertThat(measureJoinLagMs(Revision.V4)).isLessThan(2 * WINDOW_MS);
+  @ParameterizedTest
+  @EnumSource(names = {"V4", "V5"})
+  void keepsJoiningLaggingTopicWhenTheOtherTurnsIdle(Revision revision) {
+    assertThat(measureJoinLagMs(revision)).isLessThan(2 * WINDOW_MS);
   }
 
   @ParameterizedTest
@@ -244,35 +284,44 @@ class StageSequenceTest {
         new Windows.Sessions(250));
   }
 
-  /**
-   * Returns the counts of a topic that uploads its last 6 s every 6 s, and is idle in between. Four
-   * uploads complete 20 windows, with one record from each partition.
-   */
-  private static List<String> countPeriodicUploads(Revision revision) {
-    long periodMs = 6000;
-    long sizeMs = 1200;
-    var cluster =
-        new ManualCluster(
-            SHARD_COUNT,
-            pipeline -> {
-              KeyedStream<Long, Long> uploads = trackTimes(pipeline, "first", SHORT_TIMEOUT);
-              KeyedStream<Long, Long> live = trackTimes(pipeline, "second", SHORT_TIMEOUT);
-              var counts = countWindows("count", uploads, sizeMs);
-              counts.sinkTo("counts", count -> Format.TEXT.toMessage(count.value().toString()));
-              joinVersions(live, counts).sinkTo("out", Format.TEXT::toMessage);
-            });
-    cluster.revision = revision;
-    for (int upload = 0; upload < 4; upload++) {
-      long startMs = cluster.timeMs;
-      sendCurrentTimes(cluster, periodMs, 1);
-      for (long timeMs = startMs; timeMs < cluster.timeMs; timeMs += sizeMs) {
-        sendToAllPartitions(cluster, 0, timeMs);
-      }
+  /** The first topic's counts go to a topic, and are the versions of a join with the second. */
+  private static ManualCluster createJoinedCounts(boolean hasSecondWindow) {
+    return new ManualCluster(
+        SHARD_COUNT,
+        pipeline -> {
+          KeyedStream<Long, Long> uploads = trackTimes(pipeline, "first", SHORT_TIMEOUT);
+          KeyedStream<Long, Long> live = trackTimes(pipeline, "second", SHORT_TIMEOUT);
+          var counts = countWindows("count", uploads, 1000);
+          if (hasSecondWindow) {
+            counts =
+                counts
+                    .startNewChain()
+                    .window(
+                        Windows.tumbling(Duration.ofMillis(WINDOW_MS)),
+                        count -> count.window().startMs())
+                    .aggregate("total", WindowResult::value, Long::sum, Codecs.LONG);
+          }
+          counts.sinkTo("counts", count -> Format.TEXT.toMessage(count.value().toString()));
+          joinVersions(live, counts).sinkTo("out", Format.TEXT::toMessage);
+        });
+  }
+
+  /** The first topic is silent for {@code durationMs}, and then sends the times of that period. */
+  private static void uploadAfterPause(ManualCluster cluster, long durationMs) {
+    long startMs = cluster.timeMs;
+    sendCurrentTimes(cluster, durationMs, 1);
+    for (long timeMs = startMs; timeMs < cluster.timeMs; timeMs += STEP_MS) {
+      sendToAllPartitions(cluster, 0, timeMs);
+      cluster.runUntilIdle();
     }
-    cluster.advanceTime(STEP_MS);
-    sendToAllPartitions(cluster, 0, cluster.timeMs); // This closes the last of those windows.
-    cluster.advanceTime(periodMs);
-    return cluster.getTexts("counts");
+  }
+
+  /** Closes the windows of the first topic up to {@code endMs}, and returns their total. */
+  private static long sumCountsUntil(ManualCluster cluster, long endMs) {
+    cluster.timeMs = endMs + 2 * WINDOW_MS;
+    sendToAllPartitions(cluster, 0, cluster.timeMs);
+    cluster.advanceTime(3 * SHORT_TIMEOUT.toMillis());
+    return cluster.getTexts("counts").stream().mapToLong(Long::parseLong).sum();
   }
 
   /**

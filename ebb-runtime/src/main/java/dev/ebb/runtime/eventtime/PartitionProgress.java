@@ -29,7 +29,8 @@ public record PartitionProgress(
     long skippedSinceMs,
     long resumedMs,
     boolean hasStarted,
-    @Since(Revision.V5) Map<Long, FastClocks.Lead> leadsBySender) {
+    @Since(Revision.V5) Map<Long, FastClocks.Lead> leadsBySender,
+    @Since(Revision.V5) ArrivalLag lag) {
   public static final PartitionProgress INITIAL =
       new PartitionProgress(
           PartitionClock.of(EventClock.createEmpty(0)),
@@ -41,7 +42,8 @@ public record PartitionProgress(
           /* skippedSinceMs= */ 0,
           /* resumedMs= */ 0,
           /* hasStarted= */ false,
-          /* leadsBySender= */ Map.of());
+          /* leadsBySender= */ Map.of(),
+          ArrivalLag.UNKNOWN);
 
   /**
    * Returns the progress of a new shard that takes keys from {@code predecessors}, and may take a
@@ -91,7 +93,11 @@ public record PartitionProgress(
         /* skippedSinceMs= */ 0,
         /* resumedMs= */ 0,
         all.stream().anyMatch(PartitionProgress::hasStarted),
-        leadsBySender);
+        leadsBySender,
+        used.stream()
+            .map(PartitionProgress::lag)
+            .max(Comparator.comparingLong(ArrivalLag::lagMs))
+            .orElse(ArrivalLag.UNKNOWN));
   }
 
   /** Returns the event times of the producers' clocks for which the stages wait. */

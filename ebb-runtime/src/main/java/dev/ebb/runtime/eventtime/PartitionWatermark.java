@@ -29,6 +29,7 @@ public final class PartitionWatermark {
   private long skippedSinceMs;
   private long resumedMs;
   private boolean hasStarted;
+  private ArrivalLag lag;
 
   public PartitionWatermark(EventTimeSettings settings, PartitionProgress progress, long nowMs) {
     this.settings = settings;
@@ -46,6 +47,7 @@ public final class PartitionWatermark {
     skippedSinceMs = progress.skippedSinceMs();
     resumedMs = progress.resumedMs();
     hasStarted = progress.hasStarted();
+    lag = progress.lag();
   }
 
   /** Call it at the end of each block. */
@@ -62,7 +64,8 @@ public final class PartitionWatermark {
         resumedMs,
         hasStarted,
         fastClocks.takeSnapshot(
-            id -> producerState.clocksById().containsKey(id) || clocksBySource.containsKey(id)));
+            id -> producerState.clocksById().containsKey(id) || clocksBySource.containsKey(id)),
+        lag);
   }
 
   /** Returns 0 for a partition with only connectors, which no other partition can block. */
@@ -72,6 +75,10 @@ public final class PartitionWatermark {
 
   public long getResumedMs() {
     return resumedMs;
+  }
+
+  public long getLagMs() {
+    return lag.lagMs();
   }
 
   public boolean hasStarted() {
@@ -97,6 +104,9 @@ public final class PartitionWatermark {
     hasStarted |= update.sender() != null || !update.times().isEmpty();
     if (!update.times().isEmpty() && !ReplayRules.FAST_CLOCKS_AT_TASK_TIME.isActive()) {
       limitTimes(update);
+    }
+    if (!update.times().isEmpty() && !ReplayRules.SKIPPED_IDLE_STAGES.isActive()) {
+      measureLag(update.times(), nowMs);
     }
     if (!update.times().isEmpty() && !(update.sender() instanceof SourceReport)) {
       addProducerBatch(update);
@@ -139,6 +149,15 @@ public final class PartitionWatermark {
       if (update.sender() instanceof SourceReport batch && batch.id() == source.report().id()) {
         fastClocks.limitSourceTimes(batch, update.times(), source.caughtUpTimeMs(), update.nowMs());
       }
+    }
+  }
+
+  /** Times behind the watermark are late in any case, and say nothing about the next batches. */
+  private void measureLag(BatchTimes times, long nowMs) {
+    long watermarkMs = merged.current().timeMs();
+    if (times.getLatestMs() >= watermarkMs) {
+      long earliestMs = Math.max(times.getEarliestMs(), watermarkMs);
+      lag = lag.addBatch(earliestMs, producers, settings, nowMs);
     }
   }
 

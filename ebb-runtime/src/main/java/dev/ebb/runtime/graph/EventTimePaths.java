@@ -14,8 +14,8 @@ import java.util.TreeSet;
  * Where the event time of each stage comes from.
  *
  * <p>No reader skips a stage that {@linkplain Stage#delaysOutputs delays outputs}, since it would
- * pass those. So that an idle topic still holds no reader, the first such stage on a path
- * <em>follows</em> the other topics of its readers while it would skip all its own inputs.
+ * pass those. So that an idle topic still holds no reader, each such stage <em>follows</em> the
+ * other topics of its readers while it would skip all its own inputs.
  */
 public final class EventTimePaths {
   private final StageGraph graph;
@@ -27,7 +27,6 @@ public final class EventTimePaths {
     this.graph = graph;
     graph.getStages().forEach(_ -> originsByStage.add(new TreeSet<>()));
     var followers = new BitSet();
-    var afterDelay = new BitSet();
     for (Edge edge : graph.getEdges()) {
       int upstream = edge.upstream().index();
       int target = edge.target().index();
@@ -36,11 +35,11 @@ public final class EventTimePaths {
       } else if (!edge.isBroadcast()) {
         originsByStage.get(target).addAll(originsByStage.get(upstream));
         followers.set(target, edge.target().delaysOutputs());
-        afterDelay.set(target, afterDelay.get(target) || delayedStages.get(upstream));
-        delayedStages.set(target, followers.get(target) || afterDelay.get(target));
+        if (followers.get(target) || delayedStages.get(upstream)) {
+          delayedStages.set(target);
+        }
       }
     }
-    followers.andNot(afterDelay);
     followers.stream().forEach(index -> followedEdgesByStage.put(index, findFollowedEdges(index)));
   }
 

@@ -106,6 +106,9 @@ final class EventTimeKeyedOperator extends KeyedOperator {
         return false;
       }
     }
+    if (tryAdvanceToFollowedTimer()) {
+      return true;
+    }
     heldRecords.deactivateQueue();
     return false;
   }
@@ -133,6 +136,13 @@ final class EventTimeKeyedOperator extends KeyedOperator {
   @Override
   long getPassedTimeMs(long timeMs) {
     return getStageWatermarkMs();
+  }
+
+  /** The watermark stops at the last such timer, so the idle inputs' later times are not late. */
+  private boolean tryAdvanceToFollowedTimer() {
+    return Objects.requireNonNull(watermark).source instanceof WatermarkMerger merger
+        && merger.getFiringLimitMs() > getStageWatermarkMs()
+        && merger.tryAdvanceToTimer(findEarliestDueTimeMs());
   }
 
   private void readHeldWatermark() {

@@ -3,9 +3,6 @@ package dev.ebb.runtime.operator;
 import dev.ebb.api.EventTimeSettings;
 import dev.ebb.api.Stage;
 import dev.ebb.api.codec.Codec;
-import dev.ebb.api.codec.RevisionCodec;
-import dev.ebb.api.compat.FeatureLevel;
-import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.control.TaskProgress;
 import dev.ebb.runtime.eventtime.BatchTimes;
 import dev.ebb.runtime.eventtime.IngressStall;
@@ -13,23 +10,19 @@ import dev.ebb.runtime.eventtime.PartitionProgress;
 import dev.ebb.runtime.eventtime.PartitionWatermark;
 import dev.ebb.runtime.eventtime.compat.LegacyPartitionProgress;
 import dev.ebb.runtime.keyed.TaskValue;
-import dev.ebb.runtime.watermark.EventTimeCodec;
 import dev.ebb.runtime.watermark.Watermark;
 import dev.ebb.runtime.watermark.WatermarkPaths;
 import java.util.Collection;
-import java.util.EnumMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Connects a {@link PartitionWatermark} to its task. */
 final class EventTimeSource implements PartitionSource {
   static final String TABLE_PREFIX = "event-time/";
 
-  /** Each has the version after that of the previous level, and reads all earlier ones. */
-  private static final Map<Revision, Codec<PartitionProgress>> CODECS_BY_LEVEL = createCodecs();
+  private static final Codec<PartitionProgress> CODEC =
+      LegacyPartitionProgress.CODEC.addLevels(
+          PartitionProgress.class, LegacyPartitionProgress::upgrade);
 
   private final ChainContext chain;
   private final EventTimeSettings settings;
@@ -46,11 +39,7 @@ final class EventTimeSource implements PartitionSource {
     this.settings = settings;
     this.times = times;
     progress =
-        new TaskValue<>(
-            chain.state,
-            TABLE_PREFIX + stage.name(),
-            getCodec(chain.revision),
-            PartitionProgress.INITIAL);
+        new TaskValue<>(chain.state, TABLE_PREFIX + stage.name(), CODEC, PartitionProgress.INITIAL);
     joinInput =
         WatermarkPaths.leadsToJoin(stage, chain.topology.graph())
             ? new InputConfirmation(chain, stage.name())
@@ -64,13 +53,12 @@ final class EventTimeSource implements PartitionSource {
       Collection<byte[]> inheritedValues,
       Collection<byte[]> allValues,
       EventTimeSettings settings) {
-    return getCodec(FeatureLevel.getWritten())
-        .toByteArray(
-            PartitionProgress.mergeShards(
-                decodeValues(values),
-                decodeValues(inheritedValues),
-                decodeValues(allValues),
-                settings));
+    return CODEC.toByteArray(
+        PartitionProgress.mergeShards(
+            decodeValues(values),
+            decodeValues(inheritedValues),
+            decodeValues(allValues),
+            settings));
   }
 
   @Override
@@ -118,6 +106,11 @@ final class EventTimeSource implements PartitionSource {
   }
 
   @Override
+  public long getLagMs() {
+    return partition.getLagMs();
+  }
+
+  @Override
   public boolean hasStarted() {
     return partition.hasStarted();
   }
@@ -137,24 +130,6 @@ final class EventTimeSource implements PartitionSource {
   }
 
   private static List<PartitionProgress> decodeValues(Collection<byte[]> values) {
-    return values.stream().map(getCodec(Revision.LATEST)::fromByteArray).toList();
-  }
-
-  private static Codec<PartitionProgress> getCodec(Revision level) {
-    return Objects.requireNonNull(CODECS_BY_LEVEL.get(level));
-  }
-
-  private static Map<Revision, Codec<PartitionProgress>> createCodecs() {
-    var codecs = new EnumMap<Revision, Codec<PartitionProgress>>(Revision.class);
-    EventTimeCodec<PartitionProgress> codec = null;
-    for (Revision level : FeatureLevel.SUPPORTED) {
-      var content = new RevisionCodec<>(PartitionProgress.class, level);
-      codec =
-          codec == null
-              ? LegacyPartitionProgress.CODEC.addVersion(content, LegacyPartitionProgress::upgrade)
-              : codec.addVersion(content, Function.identity());
-      codecs.put(level, codec);
-    }
-    return codecs;
+    return values.stream().map(CODEC::fromByteArray).toList();
   }
 }

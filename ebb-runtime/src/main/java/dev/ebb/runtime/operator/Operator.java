@@ -196,6 +196,9 @@ abstract class Operator implements Context<Object>, CallSite {
       return true;
     }
     chain.guard.enterSite(this);
+    if (watermark != null && watermark.source instanceof WatermarkMerger merger) {
+      merger.offerRecords();
+    }
     if (nextInputIndex == 0 && !chain.guard.hasSkips()) {
       prepareBatch(batch);
     }

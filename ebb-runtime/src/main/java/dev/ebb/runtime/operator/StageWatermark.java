@@ -88,13 +88,20 @@ sealed class StageWatermark permits ReplayedStageWatermark {
   /** Passes the watermark on. The stage must have fired its timers, and routed their outputs. */
   void publishTime(Map<Integer, Operator> operatorsByStage) {
     boolean hasPostponedOutputs = operator.getPostponedTimeMs() != Long.MAX_VALUE;
+    Watermark report = createReport();
+    Watermark followed = report.withTime(source.getFollowedMs());
     published =
         WatermarkRange.of(
-            limitToOutputs(operator.limitWatermark(createReport()))
-                .limitConfirmedTime(hasPostponedOutputs ? 0 : chain.timeMs),
-            source.getSkippedSinceMs(),
-            source.getResumedMs(),
-            source.hasStarted());
+                limitToOutputs(operator.limitWatermark(report))
+                    .limitConfirmedTime(hasPostponedOutputs ? 0 : chain.timeMs),
+                source.getSkippedSinceMs(),
+                source.getResumedMs(),
+                source.hasStarted())
+            .withFollowedTime(
+                followed.timeMs() > report.timeMs()
+                    ? limitToOutputs(operator.limitWatermark(followed)).timeMs()
+                    : 0,
+                source.getLagMs());
     for (int index = 0; index < linkIndexes.length; index++) {
       Edge edge = outgoingEdges.get(index);
       if (linkIndexes[index] < 0) {

@@ -7,6 +7,7 @@ import dev.ebb.runtime.graph.EventTimePaths;
 import dev.ebb.runtime.graph.StageGraph;
 import dev.ebb.runtime.watermark.MergedWatermark.Limits;
 import dev.ebb.runtime.watermark.WatermarkPaths;
+import dev.ebb.runtime.watermark.WatermarkRange;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -22,7 +23,7 @@ final class WatermarkInputs {
    *     differ only while some are behind
    * @param holdMs the wait for the other senders when the first resumes
    */
-  record Link(int index, boolean hasSiblings, boolean isDelayed, long holdMs) {}
+  record Link(int index, int edgeId, boolean hasSiblings, long holdMs) {}
 
   final List<Link> ownLinks;
 
@@ -37,9 +38,18 @@ final class WatermarkInputs {
 
   final long maxLagMs;
 
+  /** The same over the own and the followed links. */
+  final long followedMaxLagMs;
+
   private final ChainContext chain;
   private final StageGraph graph;
   private final BitSet siblingStages;
+
+  /** The incoming edges that the stage must not pass, even if they are idle. */
+  private final BitSet delayedEdgeIds = new BitSet();
+
+  /** The incoming edges that lack some of the stage's topics, and so follow those. */
+  private final BitSet followingEdgeIds = new BitSet();
 
   WatermarkInputs(ChainContext chain, Stage stage) {
     this.chain = chain;
@@ -51,11 +61,18 @@ final class WatermarkInputs {
     var origins = new ArrayList<>(paths.getOrigins(stage));
     minHoldMs =
         origins.stream().mapToLong(each -> findLimits(List.of(each)).holdMs()).min().orElse(0);
+    maxLagMs = findLimits(origins).maxLagMs();
     followedEdges.stream()
         .flatMap(List::stream)
         .forEach(edge -> origins.addAll(paths.getOrigins(edge.upstream())));
-    maxLagMs = findLimits(origins).maxLagMs();
-    ownLinks = createLinks(WatermarkPaths.listIncomingEdges(stage, graph));
+    followedMaxLagMs = findLimits(origins).maxLagMs();
+    List<Edge> ownEdges = WatermarkPaths.listIncomingEdges(stage, graph);
+    for (Edge edge : ownEdges) {
+      delayedEdgeIds.set(edge.id(), isDelayed(edge));
+      followingEdgeIds.set(
+          edge.id(), !paths.getOrigins(edge.upstream()).equals(paths.getOrigins(stage)));
+    }
+    ownLinks = createLinks(ownEdges);
     followedGroups = followedEdges.stream().map(this::createLinks).toList();
     allLinks =
         Stream.concat(ownLinks.stream(), followedGroups.stream().flatMap(List::stream))
@@ -63,19 +80,29 @@ final class WatermarkInputs {
             .toList();
   }
 
-  /** Returns whether the stage must not pass the watermark of {@code edge}, even if it is idle. */
-  boolean isDelayed(Edge edge) {
-    return graph.carriesEventTime(edge)
-        && graph.getEventTimePaths().isDelayed(edge.upstream())
-        && !chain.follows(ReplayRules.SKIPPED_IDLE_STAGES);
+  /**
+   * Returns the time that an incoming edge with {@code range} lets the stage's watermark reach, or
+   * its followed one if {@code isFollowing}. That is the largest long if the edge is not delayed.
+   */
+  long findLimitMs(int edgeId, WatermarkRange range, boolean isFollowing) {
+    if (!delayedEdgeIds.get(edgeId)) {
+      return Long.MAX_VALUE;
+    }
+    return isFollowing || followingEdgeIds.get(edgeId) ? range.followedMs() : range.earliestMs();
   }
 
   /** Returns the longest hold that is shorter than that of {@code link}, or 0. */
   long findShorterHoldMs(Link link) {
-    return allLinks.stream()
+    return ownLinks.stream()
         .mapToLong(Link::holdMs)
         .filter(holdMs -> holdMs < link.holdMs)
         .reduce(0, Math::max);
+  }
+
+  private boolean isDelayed(Edge edge) {
+    return graph.carriesEventTime(edge)
+        && graph.getEventTimePaths().isDelayed(edge.upstream())
+        && !chain.follows(ReplayRules.SKIPPED_IDLE_STAGES);
   }
 
   private List<Link> createLinks(List<Edge> edges) {
@@ -86,8 +113,8 @@ final class WatermarkInputs {
     boolean hasSiblings = siblingStages.get(edge.upstream().index());
     return new Link(
         chain.topology.getLinkIndex(edge),
+        edge.id(),
         hasSiblings,
-        isDelayed(edge),
         hasSiblings
             ? minHoldMs
             : findLimits(graph.getEventTimePaths().getOrigins(edge.upstream())).holdMs());

@@ -4,9 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import dev.ebb.api.Stage;
 import dev.ebb.api.codec.Codec;
+import dev.ebb.api.compat.Revision;
+import dev.ebb.api.compat.Since;
 import dev.ebb.runtime.graph.Edge;
 import dev.ebb.runtime.keyed.TaskValue;
 import dev.ebb.runtime.operator.WatermarkInputs.Link;
+import dev.ebb.runtime.watermark.FollowedWatermark;
 import dev.ebb.runtime.watermark.LinkWatermark;
 import dev.ebb.runtime.watermark.MergedWatermark;
 import dev.ebb.runtime.watermark.OldShardWatermarks;
@@ -15,12 +18,11 @@ import dev.ebb.runtime.watermark.WatermarkRange;
 import dev.ebb.runtime.watermark.compat.LegacyWatermarkMerger;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A stage's watermark over all tasks that send to it. */
 final class WatermarkMerger implements WatermarkSource {
@@ -30,16 +32,18 @@ final class WatermarkMerger implements WatermarkSource {
    * @param reportedTimeMs the confirmed time for the stage's readers. It does not pass an advance
    *     that is still a candidate, whose timers' outputs a later join must wait for.
    * @param inherited what {@code merged} has not reached since a change of the shard count
+   * @param followed null unless other topics are ahead of inputs that the stage would all skip
    */
   private record Progress(
       Map<Integer, List<WatermarkRange>> rangesByLink,
       MergedWatermark merged,
       long reportedTimeMs,
-      OldShardWatermarks inherited) {
+      OldShardWatermarks inherited,
+      @Since(Revision.V5) @Nullable FollowedWatermark followed) {
     /** Returns a state that awaits all senders. */
     static Progress create(long timeMs, OldShardWatermarks inherited) {
       var merged = new MergedWatermark(Watermark.INITIAL.withTime(timeMs), 0);
-      return new Progress(Map.of(), merged, 0, inherited);
+      return new Progress(Map.of(), merged, 0, inherited, /* followed= */ null);
     }
 
     List<WatermarkRange> getRanges(Link link) {
@@ -51,12 +55,15 @@ final class WatermarkMerger implements WatermarkSource {
 
   private static final Codec<Progress> PROGRESS_CODEC =
       LegacyWatermarkMerger.extendCodec(
-          Progress.class, merged -> new Progress(Map.of(), merged, 0, OldShardWatermarks.NONE));
+          Progress.class,
+          merged ->
+              new Progress(Map.of(), merged, 0, OldShardWatermarks.NONE, /* followed= */ null));
 
   private static final WatermarkRange UNREPORTED = WatermarkRange.of(Watermark.INITIAL);
 
   private final ChainContext chain;
   private final List<Operator> earlierTimerOperators;
+  private final boolean delaysOutputs;
   private final WatermarkInputs edges;
   private final TaskValue<Progress> progress;
   private final Map<Integer, List<WatermarkRange>> offeredByLink = new HashMap<>();
@@ -64,14 +71,16 @@ final class WatermarkMerger implements WatermarkSource {
   /** They are not stored, since the task's earlier stages publish them before each update. */
   private final Map<Integer, WatermarkRange> localRangesByEdge = new HashMap<>();
 
-  private final Set<Integer> delayedLocalEdgeIds = new HashSet<>();
   private WatermarkRange allInputs = UNREPORTED;
+  private long followedMs;
   private boolean hasNewLocalRange;
+  private boolean hasNewRecords;
   private long mergeTimeMs = Long.MIN_VALUE;
 
   WatermarkMerger(ChainContext chain, Stage stage, List<Operator> earlierTimerOperators) {
     this.chain = chain;
     this.earlierTimerOperators = earlierTimerOperators;
+    delaysOutputs = stage.delaysOutputs();
     edges = new WatermarkInputs(chain, stage);
     progress =
         new TaskValue<>(
@@ -107,9 +116,11 @@ final class WatermarkMerger implements WatermarkSource {
 
   void offerLocalWatermark(Edge edge, WatermarkRange range) {
     hasNewLocalRange |= !range.equals(localRangesByEdge.put(edge.id(), range));
-    if (edges.isDelayed(edge)) {
-      delayedLocalEdgeIds.add(edge.id());
-    }
+  }
+
+  /** Notes that the stage has got records since the last update. */
+  void offerRecords() {
+    hasNewRecords = !edges.followedGroups.isEmpty();
   }
 
   /** Notes a watermark, which takes effect at the next update if this stage reads its link. */
@@ -119,8 +130,33 @@ final class WatermarkMerger implements WatermarkSource {
 
   /** Returns the time that skipped senders must confirm, or the largest long. */
   long getAwaitedTimeMs() {
-    MergedWatermark merged = progress.get().merged;
-    return merged.hasCandidate() ? merged.candidateTimeMs() : Long.MAX_VALUE;
+    Progress stored = progress.get();
+    return Math.min(
+        getAwaitedTimeMs(stored.merged),
+        stored.followed == null ? Long.MAX_VALUE : getAwaitedTimeMs(stored.followed.merged()));
+  }
+
+  /** See {@link FollowedWatermark#firingLimitMs}. */
+  long getFiringLimitMs() {
+    Progress current = progress.peek();
+    return current == null || current.followed == null ? 0 : current.followed.firingLimitMs();
+  }
+
+  /** Advances the watermark to the stage's next timer, if other topics must not pass that. */
+  boolean tryAdvanceToTimer(long dueTimeMs) {
+    Progress stored = progress.get();
+    if (dueTimeMs > getFiringLimitMs() || dueTimeMs <= stored.merged.current().timeMs()) {
+      return false;
+    }
+    progress.set(
+        new Progress(
+            stored.rangesByLink,
+            stored.merged.advanceTo(dueTimeMs),
+            stored.reportedTimeMs,
+            stored.inherited,
+            stored.followed));
+    mergeTimeMs = Long.MIN_VALUE; // A restarted task would merge again.
+    return true;
   }
 
   @Override
@@ -138,6 +174,7 @@ final class WatermarkMerger implements WatermarkSource {
     // This runs after each batch of timers, and a repeated merge would change nothing.
     if (mergeTimeMs != chain.timeMs
         || hasNewLocalRange
+        || (hasNewRecords && previous.followed != null)
         || !offeredByLink.isEmpty()
         || previous.inherited.latestMs() > previous.merged.current().timeMs()) {
       progress.set(mergeInputs(previous));
@@ -145,6 +182,7 @@ final class WatermarkMerger implements WatermarkSource {
       hasNewLocalRange = false;
       offeredByLink.clear();
     }
+    hasNewRecords = false;
     return progress.get().merged.current();
   }
 
@@ -156,11 +194,9 @@ final class WatermarkMerger implements WatermarkSource {
       rangesByLink.put(
           link.index(), offeredByLink.getOrDefault(link.index(), previous.getRanges(link)));
     }
-    List<Link> links = selectLinks(rangesByLink);
     long holdMs = edges.minHoldMs;
-    long maxTimeMs = Long.MAX_VALUE;
     boolean hasActiveLink = false;
-    for (Link link : links) {
+    for (Link link : edges.ownLinks) {
       WatermarkRange all = WatermarkRange.mergeAll(requireNonNull(rangesByLink.get(link.index())));
       if (mustHoldFor(link, WatermarkRange.mergeAll(previous.getRanges(link)), all, merged)) {
         merged = merged.startHold(link.holdMs(), chain.timeMs);
@@ -169,31 +205,66 @@ final class WatermarkMerger implements WatermarkSource {
         holdMs = hasActiveLink ? Math.max(holdMs, link.holdMs()) : link.holdMs();
         hasActiveLink = true;
       }
-      if (link.isDelayed()) {
-        maxTimeMs = Math.min(maxTimeMs, all.earliestMs());
-      }
     }
-    for (int edgeId : delayedLocalEdgeIds) {
-      maxTimeMs = Math.min(maxTimeMs, requireNonNull(localRangesByEdge.get(edgeId)).earliestMs());
-    }
-    List<WatermarkRange> inputs = listInputs(links, rangesByLink);
+    List<WatermarkRange> inputs = listInputs(edges.ownLinks, rangesByLink);
     var limits = new MergedWatermark.Limits(holdMs, edges.maxLagMs);
-    merged = merged.mergeRanges(inputs, limits, maxTimeMs, chain.timeMs);
+    merged =
+        merged.mergeRanges(
+            inputs, limits, findLimitMs(rangesByLink, /* isFollowing= */ false), chain.timeMs);
     allInputs = WatermarkRange.mergeAll(inputs);
+    long reportedTimeMs = computeReportedTimeMs(previous.merged, merged, previous.reportedTimeMs);
+    long limitMs = findLimitMs(rangesByLink, /* isFollowing= */ true);
+    followedMs = delaysOutputs || limitMs == Long.MAX_VALUE ? 0 : limitMs;
+    FollowedWatermark followed = null;
+    List<WatermarkRange> followedInputs =
+        merged.isHolding() ? null : selectFollowedInputs(inputs, rangesByLink);
+    if (followedInputs != null) {
+      FollowedWatermark earlier =
+          previous.followed == null ? FollowedWatermark.of(merged.current()) : previous.followed;
+      earlier = hasNewRecords ? earlier.addRecords(chain.timeMs) : earlier;
+      followed =
+          earlier.mergeRanges(
+              followedInputs, edges.followedMaxLagMs, limitMs, allInputs.lagMs(), chain.timeMs);
+      followedMs = followed.merged().current().timeMs();
+      reportedTimeMs =
+          Math.min(
+              reportedTimeMs,
+              computeReportedTimeMs(earlier.merged(), followed.merged(), previous.reportedTimeMs));
+    }
     return new Progress(
         rangesByLink,
         merged,
-        computeReportedTimeMs(previous, merged),
-        previous.inherited.removeIfReached(merged.current().timeMs()));
+        reportedTimeMs,
+        previous.inherited.removeIfReached(merged.current().timeMs()),
+        followed);
   }
 
-  /** Returns the stage's own links, and the followed ones that take it furthest beyond those. */
-  private List<Link> selectLinks(Map<Integer, List<WatermarkRange>> rangesByLink) {
-    List<Link> selected = edges.ownLinks;
+  /** See {@link WatermarkInputs#findLimitMs}. */
+  private long findLimitMs(Map<Integer, List<WatermarkRange>> rangesByLink, boolean isFollowing) {
+    long limitMs = Long.MAX_VALUE;
+    for (Link link : edges.ownLinks) {
+      WatermarkRange all = WatermarkRange.mergeAll(requireNonNull(rangesByLink.get(link.index())));
+      limitMs = Math.min(limitMs, edges.findLimitMs(link.edgeId(), all, isFollowing));
+    }
+    for (Map.Entry<Integer, WatermarkRange> local : localRangesByEdge.entrySet()) {
+      limitMs = Math.min(limitMs, edges.findLimitMs(local.getKey(), local.getValue(), isFollowing));
+    }
+    return limitMs;
+  }
+
+  /**
+   * Returns {@code ownInputs} with the followed ones that take the stage furthest beyond those, or
+   * null if none do.
+   */
+  private @Nullable List<WatermarkRange> selectFollowedInputs(
+      List<WatermarkRange> ownInputs, Map<Integer, List<WatermarkRange>> rangesByLink) {
+    List<WatermarkRange> selected = null;
     for (List<Link> group : edges.followedGroups) {
-      List<Link> extended = Stream.concat(edges.ownLinks.stream(), group.stream()).toList();
-      if (MergedWatermark.findTargetMs(listInputs(extended, rangesByLink), edges.maxLagMs)
-          > MergedWatermark.findTargetMs(listInputs(selected, rangesByLink), edges.maxLagMs)) {
+      List<WatermarkRange> extended =
+          listInputs(Stream.concat(edges.ownLinks.stream(), group.stream()).toList(), rangesByLink);
+      if (MergedWatermark.findTargetMs(extended, edges.followedMaxLagMs)
+          > MergedWatermark.findTargetMs(
+              selected == null ? ownInputs : selected, edges.followedMaxLagMs)) {
         selected = extended;
       }
     }
@@ -239,6 +310,16 @@ final class WatermarkMerger implements WatermarkSource {
   }
 
   @Override
+  public long getFollowedMs() {
+    return followedMs;
+  }
+
+  @Override
+  public long getLagMs() {
+    return allInputs.lagMs();
+  }
+
+  @Override
   public boolean hasStarted() {
     return allInputs.hasStarted();
   }
@@ -270,17 +351,20 @@ final class WatermarkMerger implements WatermarkSource {
         || (shorterHoldMs > 0 && merged.holdEndMs() - chain.timeMs <= shorterHoldMs);
   }
 
-  private static long computeReportedTimeMs(Progress previous, MergedWatermark merged) {
+  private static long getAwaitedTimeMs(MergedWatermark merged) {
+    return merged.hasCandidate() ? merged.candidateTimeMs() : Long.MAX_VALUE;
+  }
+
+  private static long computeReportedTimeMs(
+      MergedWatermark previous, MergedWatermark merged, long previousReportMs) {
     long confirmedTimeMs = merged.current().confirmedTimeMs();
     if (!merged.hasCandidate() || merged.isHolding()) {
       return confirmedTimeMs;
     }
     boolean hasAdoptedCandidate =
-        previous.merged.hasCandidate()
-            && previous.merged.candidateTimeMs() != merged.candidateTimeMs();
+        previous.hasCandidate() && previous.candidateTimeMs() != merged.candidateTimeMs();
     return Math.min(
-        confirmedTimeMs,
-        hasAdoptedCandidate ? previous.merged.candidateTimeMs() : previous.reportedTimeMs);
+        confirmedTimeMs, hasAdoptedCandidate ? previous.candidateTimeMs() : previousReportMs);
   }
 
   /** The old shards that were behind have timers left, whose outputs must not become late here. */

@@ -26,6 +26,16 @@ interface WatermarkSource {
     return 0;
   }
 
+  /** See {@link WatermarkRange#followedMs}. The stage must have fired its timers. */
+  default long getFollowedMs() {
+    return 0;
+  }
+
+  /** See {@link WatermarkRange#lagMs}. */
+  default long getLagMs() {
+    return WatermarkRange.UNKNOWN_LAG_MS;
+  }
+
   /** See {@link WatermarkRange#hasStarted}. */
   default boolean hasStarted() {
     return true;

@@ -6,6 +6,10 @@ import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.DecodingException;
 import dev.ebb.api.codec.Encoder;
+import dev.ebb.api.codec.RevisionCodec;
+import dev.ebb.api.compat.FeatureLevel;
+import dev.ebb.api.compat.Revision;
+import java.util.ArrayList;
 import java.util.function.Function;
 
 /**
@@ -29,6 +33,34 @@ public record EventTimeCodec<V>(int version, Codec<V> content, Function<Bytes, V
   public <N> EventTimeCodec<N> addVersion(Codec<N> newContent, Function<V, N> upgrade) {
     return new EventTimeCodec<>(
         version + 1, newContent, value -> upgrade.apply(decode(new Decoder(value))));
+  }
+
+  /**
+   * Returns a codec that writes the form of the current feature level, and reads all forms. Each
+   * level has the version after that of the previous one.
+   */
+  public <N> Codec<N> addLevels(Class<N> type, Function<V, N> upgrade) {
+    var codecs = new ArrayList<EventTimeCodec<N>>();
+    for (Revision level : FeatureLevel.SUPPORTED) {
+      var levelContent = new RevisionCodec<>(type, level);
+      codecs.add(
+          codecs.isEmpty()
+              ? addVersion(levelContent, upgrade)
+              : codecs.getLast().addVersion(levelContent, Function.identity()));
+    }
+    return new Codec<>() {
+      @Override
+      public void encode(N value, Encoder encoder) {
+        codecs
+            .get(FeatureLevel.SUPPORTED.indexOf(FeatureLevel.getWritten()))
+            .encode(value, encoder);
+      }
+
+      @Override
+      public N decode(Decoder decoder) {
+        return codecs.getLast().decode(decoder);
+      }
+    };
   }
 
   @Override

@@ -1,5 +1,7 @@
 package dev.ebb.runtime.watermark;
 
+import dev.ebb.api.compat.Revision;
+import dev.ebb.api.compat.Since;
 import java.util.List;
 import java.util.TreeMap;
 
@@ -13,6 +15,9 @@ import java.util.TreeMap;
  * @param resumedMs when the sender that has been active for longest left its last idle period: 0 if
  *     it had none, and the largest long if all are idle
  * @param hasStarted whether a sender has had a record or a connector, or was declared idle
+ * @param followedMs the earliest {@link FollowedWatermark}, which is at least {@code earliestMs}
+ * @param lagMs the highest age at which the records of the senders' topics have lately arrived, or
+ *     {@link #CURRENT_LAG_MS}, or {@link #UNKNOWN_LAG_MS}
  */
 public record WatermarkRange(
     long earliestMs,
@@ -22,7 +27,15 @@ public record WatermarkRange(
     long confirmedTimeMs,
     long skippedSinceMs,
     long resumedMs,
-    boolean hasStarted) {
+    boolean hasStarted,
+    @Since(Revision.V5) long followedMs,
+    @Since(Revision.V5) long lagMs) {
+  /** No partition has measured a lag. */
+  public static final long UNKNOWN_LAG_MS = 0;
+
+  /** The records arrive within the maximum disorder. */
+  public static final long CURRENT_LAG_MS = 1;
+
   /** The identity of {@link #mergeRange}. */
   static final WatermarkRange EMPTY =
       new WatermarkRange(
@@ -33,13 +46,19 @@ public record WatermarkRange(
           Long.MAX_VALUE,
           0,
           Long.MAX_VALUE,
-          /* hasStarted= */ false);
+          /* hasStarted= */ false,
+          Long.MAX_VALUE,
+          UNKNOWN_LAG_MS);
 
   /** Whether a skewed sender is skipped depends on its time, so only close ones share a range. */
   private static final long MAX_SKEWED_SPAN_MS = 60_000;
 
   private static final long IDLE_GROUP = -2;
   private static final long ACTIVE_GROUP = -1;
+
+  public WatermarkRange {
+    followedMs = Math.max(earliestMs, followedMs);
+  }
 
   public static WatermarkRange of(Watermark watermark) {
     return of(watermark, /* skippedSinceMs= */ 0, /* resumedMs= */ 0, /* hasStarted= */ true);
@@ -55,7 +74,9 @@ public record WatermarkRange(
         watermark.confirmedTimeMs(),
         skippedSinceMs,
         watermark.isIdle() ? Long.MAX_VALUE : resumedMs,
-        hasStarted);
+        hasStarted,
+        watermark.timeMs(),
+        UNKNOWN_LAG_MS);
   }
 
   public static WatermarkRange mergeAll(List<WatermarkRange> ranges) {
@@ -85,7 +106,9 @@ public record WatermarkRange(
         Math.min(confirmedTimeMs, other.confirmedTimeMs),
         Math.max(skippedSinceMs, other.skippedSinceMs),
         Math.min(resumedMs, other.resumedMs),
-        hasStarted || other.hasStarted);
+        hasStarted || other.hasStarted,
+        Math.min(followedMs, other.followedMs),
+        Math.max(lagMs, other.lagMs));
   }
 
   /**
@@ -97,6 +120,20 @@ public record WatermarkRange(
         && resumedMs >= Math.max(skippedSinceMs, earlier.confirmedTimeMs);
   }
 
+  public WatermarkRange withFollowedTime(long newFollowedMs, long newLagMs) {
+    return new WatermarkRange(
+        earliestMs,
+        latestMs,
+        isIdle,
+        isSkewed,
+        confirmedTimeMs,
+        skippedSinceMs,
+        resumedMs,
+        hasStarted,
+        newFollowedMs,
+        newLagMs);
+  }
+
   public WatermarkRange selectEarliest() {
     return new WatermarkRange(
         earliestMs,
@@ -106,7 +143,9 @@ public record WatermarkRange(
         confirmedTimeMs,
         skippedSinceMs,
         resumedMs,
-        hasStarted);
+        hasStarted,
+        followedMs,
+        lagMs);
   }
 
   public WatermarkRange markAwaited() {
@@ -118,7 +157,9 @@ public record WatermarkRange(
         confirmedTimeMs,
         skippedSinceMs,
         resumedMs,
-        hasStarted);
+        hasStarted,
+        followedMs,
+        lagMs);
   }
 
   WatermarkRange removeConfirmation() {
@@ -130,7 +171,9 @@ public record WatermarkRange(
         /* confirmedTimeMs= */ 0,
         skippedSinceMs,
         resumedMs,
-        hasStarted);
+        hasStarted,
+        followedMs,
+        lagMs);
   }
 
   private long getGroup() {

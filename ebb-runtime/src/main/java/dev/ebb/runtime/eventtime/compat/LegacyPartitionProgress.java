@@ -2,6 +2,7 @@ package dev.ebb.runtime.eventtime.compat;
 
 import dev.ebb.api.EventTimeSettings;
 import dev.ebb.api.compat.ReplayRules;
+import dev.ebb.runtime.eventtime.ArrivalLag;
 import dev.ebb.runtime.eventtime.BatchTimes;
 import dev.ebb.runtime.eventtime.EventClock;
 import dev.ebb.runtime.eventtime.OldShardClocks;
@@ -93,7 +94,8 @@ public record LegacyPartitionProgress(
         /* skippedSinceMs= */ merged.current().isIdle() ? idleTimer.lastStepTimeMs() : 0,
         /* resumedMs= */ 0,
         clock.clock().hasRecords() || !clocksBySource.isEmpty() || merged.current().isIdle(),
-        /* leadsBySender= */ Map.of());
+        /* leadsBySender= */ Map.of(),
+        ArrivalLag.UNKNOWN);
   }
 
   public LegacyPartitionProgress applyStall(Stall stall, EventTimeSettings settings, long nowMs) {

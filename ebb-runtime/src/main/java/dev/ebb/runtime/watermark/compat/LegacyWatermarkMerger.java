@@ -117,7 +117,7 @@ public final class LegacyWatermarkMerger {
   /** Returns a codec of {@code type} that also reads this class's stored values. */
   public static <V extends Record> Codec<V> extendCodec(
       Class<V> type, Function<MergedWatermark, V> upgrade) {
-    return PROGRESS_CODEC.addVersion(type, stored -> upgrade.apply(stored.merged.upgrade()));
+    return PROGRESS_CODEC.addLevels(type, stored -> upgrade.apply(stored.merged.upgrade()));
   }
 
   /** Notes a watermark, which takes effect after the records that precede it. */
