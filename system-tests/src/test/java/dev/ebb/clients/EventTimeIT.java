@@ -23,6 +23,8 @@ import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.quota.ClientQuotaAlteration;
+import org.apache.kafka.common.quota.ClientQuotaEntity;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -60,6 +62,9 @@ class EventTimeIT {
   @Test
   void countsBacklogOfMorePartitionsThanShardsFromStartTime() throws Exception {
     int partitionCount = 12;
+    // The broker allows a burst of 10 s at this rate. The topic has 5 MB, so its copy is throttled
+    // for longer than the idle timeout. The topic's creation shows that the quota applies.
+    limitFetchRate("throttled", /* bytesPerSecond= */ 400_000);
     createKafkaTopic("backlog", partitionCount);
     try (var producer = createProducer(broker.address())) {
       for (int partition = 0; partition < partitionCount; partition++) {
@@ -69,8 +74,7 @@ class EventTimeIT {
         sendTimes(producer, "backlog", partition, LongStream.rangeClosed(0, 20_000).toArray());
       }
     }
-    // Small polls make the copy outlast the idle timeout.
-    Path config = Files.writeString(directory.resolve("kafka.properties"), "max.poll.records=4000");
+    Path config = Files.writeString(directory.resolve("kafka.properties"), "client.id=throttled");
     try (var _ =
         startConnector(
             "backlog",
@@ -218,6 +222,16 @@ class EventTimeIT {
   private static KafkaProducer<String, String> createProducer(String address) {
     return new KafkaProducer<>(
         Map.of("bootstrap.servers", address), new StringSerializer(), new StringSerializer());
+  }
+
+  private static void limitFetchRate(String clientId, double bytesPerSecond) throws Exception {
+    try (var admin = Admin.create(Map.of("bootstrap.servers", broker.address()))) {
+      var quota =
+          new ClientQuotaAlteration(
+              new ClientQuotaEntity(Map.of(ClientQuotaEntity.CLIENT_ID, clientId)),
+              List.of(new ClientQuotaAlteration.Op("consumer_byte_rate", bytesPerSecond)));
+      admin.alterClientQuotas(List.of(quota)).all().get();
+    }
   }
 
   private static void createKafkaTopic(String name, int partitionCount) throws Exception {
