@@ -4,9 +4,9 @@
 
 **Cause.** The clients were still in their reconnect backoff for that node, of up to 10 s, and a partition waited 2 s after a short migration.
 
-**Fix.** A worker that has joined, or ended a pause or isolation, in the last 72 s has each task that it takes wait a whole backoff for its active producers. Each one's return ends its wait.
+**Fix.** A worker that has [just had an outage](scale-out-holds-windows.md) has each task that it takes wait a whole backoff for its active producers. Each one's return ends its wait.
 Waiting that long after every move was rejected: a producer that sends rarely would then delay windows by up to 12 s at each one.
 
 **Tests.** `StallTrackerTest.waitsForActiveProducersAfterMoveToNodeThatHasJustReturned`, and `PartitionWatermarkTest.waitsOneBackoffForActiveProducersAfterMoveToReturnedNode`.
 
-**Cost.** A worker cannot tell its first join from a return, so a move to a new worker waits as long for a silent producer. At feature level 4, such a move always waits 12 s.
+**Cost.** Such a move waits 12 s for a silent producer. At feature level 4, it always waits 12 s.

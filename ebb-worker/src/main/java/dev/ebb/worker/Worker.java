@@ -123,7 +123,7 @@ public final class Worker implements AutoCloseable {
     monitoredStore = new MonitoredObjectStore(environment.objectStore());
     objectStore = new CountingObjectStore(monitoredStore);
     peerBytesMeter = new PeerBytesMeter(network, control);
-    uptime = new UptimeMeter(loop);
+    uptime = new UptimeMeter(loop, !control.getSelf().hasNoOutage());
     services = createServices(environment, versions);
     TaskServices taskServices = services.taskServices();
     groupCommit = taskServices.groupCommit();
@@ -281,7 +281,7 @@ public final class Worker implements AutoCloseable {
                 environment.stallsMs(),
                 groupCommit::getSlowestReplica),
             this::isIsolated,
-            uptime::getUptimeMs,
+            uptime::hasRecentOutage,
             control.getSelf().hasMoved(),
             new ForwarderMonitor(loop, network),
             this::addReadyChannel,

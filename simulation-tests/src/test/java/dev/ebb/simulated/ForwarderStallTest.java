@@ -141,6 +141,29 @@ class ForwarderStallTest {
     assertBacklogIsInTime();
   }
 
+  /** Only a worker that has failed can have left the producer in a backoff. */
+  @ParameterizedTest(name = "the other workers have failed: {0}")
+  @ValueSource(booleans = {false, true})
+  void waitsOneBackoffAfterAMigrationOnlyToAWorkerThatHasFailed(boolean haveFailed) {
+    producer.forwarder = null;
+    NodeId owner = getOwner();
+    for (SimulatedNode node :
+        cluster.listNodes(each -> haveFailed && each.isWorker() && !each.getId().equals(owner))) {
+      node.stop(Machine::kill);
+      node.start();
+      simulation.runFor(Duration.ofSeconds(5));
+    }
+    streamRecords();
+    producer.isBlocked = true;
+    cluster.submit(new OperatorRequest.Drain(owner, /* isCancelled= */ false));
+    simulation.runUntil(() -> !getOwner().equals(owner), Duration.ofSeconds(30));
+    simulation.runFor(Duration.ofSeconds(3));
+
+    long endMs = consumer.listReceived("results", 0).getLast();
+    simulation.runFor(Duration.ofSeconds(7));
+    assertThat(consumer.listReceived("results", 0).getLast() == endMs).isEqualTo(haveFailed);
+  }
+
   @Test
   void delaysNoWindowAndStopsPollingAfterTheProducerHasFinished() {
     streamRecords();

@@ -10,12 +10,15 @@ import dev.ebb.cluster.NodeId;
  *
  * @param generation positive, and different for every join in the cluster's history
  * @param hasMoved whether the previous incarnation had other IP addresses
+ * @param hasNoOutage whether no client has failed to reach the node before this incarnation, which
+ *     is its first or follows a scale-in. If it is fenced, whether a scale-in has released it.
  */
 public record Member(
     NodeDescriptor descriptor,
     int generation,
     Status status,
-    @Since(Revision.V5) boolean hasMoved) {
+    @Since(Revision.V5) boolean hasMoved,
+    @Since(Revision.V5) boolean hasNoOutage) {
   /** What a member may be used for. */
   public enum Status {
     /** Running, but not allocated: it gets no tasks and no new log replicas. */
@@ -28,7 +31,7 @@ public record Member(
   }
 
   public Member(NodeDescriptor descriptor, int generation, Status status) {
-    this(descriptor, generation, status, /* hasMoved= */ false);
+    this(descriptor, generation, status, /* hasMoved= */ false, /* hasNoOutage= */ false);
   }
 
   public Incarnation getIncarnation() {

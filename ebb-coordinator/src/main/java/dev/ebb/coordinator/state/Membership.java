@@ -207,7 +207,8 @@ public final class Membership {
             descriptor,
             ++lastGeneration,
             isStandby ? Status.STANDBY : Status.ACTIVE,
-            previous != null && descriptor.hasMovedFrom(previous.descriptor())));
+            previous != null && descriptor.hasMovedFrom(previous.descriptor()),
+            hasNoOutage(descriptor)));
     return ACCEPTED;
   }
 
@@ -231,7 +232,13 @@ public final class Membership {
         && !allocatedNodes.contains(incarnation.node())) {
       return reject(incarnation.node() + " is not allocated");
     }
-    put(new Member(member.descriptor(), member.generation(), status, member.hasMoved()));
+    put(
+        new Member(
+            member.descriptor(),
+            member.generation(),
+            status,
+            member.hasMoved(),
+            member.hasNoOutage() && status != Status.FENCED));
     return ACCEPTED;
   }
 
@@ -258,8 +265,14 @@ public final class Membership {
     if (allocatedNodes.remove(node)) {
       releasedNodes.add(node);
       Member member = members.get(node);
-      if (member != null) {
-        setStatus(member.getIncarnation(), Status.FENCED);
+      if (member != null && member.status() != Status.FENCED) {
+        put(
+            new Member(
+                member.descriptor(),
+                member.generation(),
+                Status.FENCED,
+                member.hasMoved(),
+                /* hasNoOutage= */ member.status() == Status.DRAINING));
       }
     }
   }
@@ -283,6 +296,16 @@ public final class Membership {
         List.copyOf(allocatedNodes),
         List.copyOf(releasedNodes),
         List.copyOf(cordonedNodes));
+  }
+
+  /** librdkafka keeps its backoff for an address, also if that gets another node id. */
+  private boolean hasNoOutage(NodeDescriptor joining) {
+    return members.values().stream()
+        .filter(
+            member ->
+                member.getNodeId().equals(joining.incarnation().node())
+                    || Objects.equals(member.descriptor().kafkaAddress(), joining.kafkaAddress()))
+        .allMatch(member -> member.status() == Status.FENCED && member.hasNoOutage());
   }
 
   private void markAllocated(NodeId node) {

@@ -209,6 +209,22 @@ class ClusterStateTest {
     assertRejected(new ReleaseWorker(C.node()));
   }
 
+  @ParameterizedTest(name = "it has failed: {0}")
+  @ValueSource(booleans = {false, true})
+  void knowsWhetherClientsMayHaveFailedToReachAJoiningNode(boolean hasFailed) {
+    var node = new NodeId(7);
+    var address = new Address("other-host", 1);
+    assertThat(joinAt(new Incarnation(node, 1), address).hasNoOutage()).isTrue();
+
+    assertAccepted(
+        new SetStatus(new Incarnation(node, 1), hasFailed ? Status.FENCED : Status.DRAINING));
+    assertAccepted(new ReleaseWorker(node));
+
+    assertThat(joinAt(new Incarnation(node, 2), address).hasNoOutage()).isEqualTo(!hasFailed);
+    assertThat(joinAt(new Incarnation(node, 3), address).hasNoOutage()).isFalse();
+    assertThat(joinAt(new Incarnation(new NodeId(8), 1), address).hasNoOutage()).isFalse();
+  }
+
   @Test
   void releasedNodeRejoinsAsAStandbyUntilItIsAllocated() {
     assertAccepted(new SetStatus(C, Status.DRAINING));
@@ -345,6 +361,12 @@ class ClusterStateTest {
             maxFeatureLevel,
             /* networkIdentity= */ "");
     assertAccepted(new Join(descriptor, 0, false));
+  }
+
+  private Member joinAt(Incarnation incarnation, Address address) {
+    int generation = createJoin(incarnation, false).previousGeneration();
+    assertAccepted(new Join(createDescriptor(incarnation, address, false), generation, false));
+    return state.getMembership().getMember(incarnation.node());
   }
 
   private Join createJoin(Incarnation incarnation, boolean isStandby) {

@@ -132,9 +132,9 @@ final class StallTracker {
   /**
    * Replaces {@link #recordStart}, since the previous owner redirects the producers.
    *
-   * @param uptimeMs for how long clients have been able to reach this worker
+   * @param hasRecentOutage whether clients may have failed to reach this worker lately
    */
-  void recordMigration(IngressStall handover, long lastBlockTimeMs, long uptimeMs) {
+  void recordMigration(IngressStall handover, long lastBlockTimeMs, boolean hasRecentOutage) {
     if (lastBlockTimeMs == 0) {
       return;
     }
@@ -142,7 +142,7 @@ final class StallTracker {
     updateTimeMs = Math.max(availableTimeMs, lastBlockTimeMs);
     addStall(handover.kind(), handover.startTimeMs(), handover.endTimeMs(), 0);
     refusedProducerIds.addAll(handover.refusedProducerIds());
-    if (uptimeMs < ProducerTracker.RECONNECT_TIMEOUT_MS) {
+    if (hasRecentOutage) {
       refusedProducerIds.add(IngressStall.ACTIVE_PRODUCERS_ID);
     }
   }

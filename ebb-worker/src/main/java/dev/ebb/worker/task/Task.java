@@ -4,7 +4,6 @@ import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.control.TaskReport;
 import dev.ebb.cluster.metadata.FailedRecord;
 import dev.ebb.runtime.eventtime.IngressStall;
-import dev.ebb.runtime.eventtime.ProducerTracker;
 import dev.ebb.runtime.graph.Topology;
 import dev.ebb.runtime.keyed.TaskState;
 import dev.ebb.runtime.operator.BoundedOutput;
@@ -489,10 +488,9 @@ public final class Task implements AdmittingTask {
   }
 
   public void restoreTransientState(TransientState restored) {
-    stalls.recordMigration(
-        restored.stall(), inbox.getBlockTimeMs(), services.uptimeMs().getAsLong());
-    if (services.hasMoved()
-        && services.uptimeMs().getAsLong() < ProducerTracker.MAX_REQUEST_TIMEOUT_MS) {
+    boolean hasRecentOutage = services.hasRecentOutage().getAsBoolean();
+    stalls.recordMigration(restored.stall(), inbox.getBlockTimeMs(), hasRecentOutage);
+    if (services.hasMoved() && hasRecentOutage) {
       stalls.expectMisdirectedProducers();
     }
     stalls.continueFailoverWait(restored.getFailoverWait());

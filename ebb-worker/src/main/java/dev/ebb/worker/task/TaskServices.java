@@ -12,7 +12,6 @@ import dev.ebb.worker.trace.Tracer;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -21,7 +20,7 @@ import java.util.function.Supplier;
  *
  * @param mayCallServices false in a warm-up
  * @param isIsolated whether the worker refuses all clients
- * @param uptimeMs the time since the worker joined, or was last isolated or paused
+ * @param hasRecentOutage whether a client may be in a backoff from its attempts to reach the worker
  * @param hasMoved whether the node's previous incarnation had other IP addresses
  * @param onChannelReady receives a channel when it gets slices to send
  * @param flushRequester sends a request to its target's owner, or loses it
@@ -40,7 +39,7 @@ public record TaskServices(
     WorkerMetrics metrics,
     Tracer tracer,
     BooleanSupplier isIsolated,
-    LongSupplier uptimeMs,
+    BooleanSupplier hasRecentOutage,
     boolean hasMoved,
     ForwarderMonitor forwarderMonitor,
     Consumer<Channel> onChannelReady,

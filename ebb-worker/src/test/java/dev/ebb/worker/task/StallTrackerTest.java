@@ -19,8 +19,6 @@ class StallTrackerTest {
     }
   }
 
-  private static final long LONG_UPTIME_MS = 72_000;
-
   private final StallTracker tracker = new StallTracker();
 
   @Test
@@ -64,7 +62,8 @@ class StallTrackerTest {
     tracker.recordDelay(9, 59_600, 60_000);
     var next = new StallTracker();
 
-    next.recordMigration(tracker.createHandover(1000), /* lastBlockTimeMs= */ 1000, LONG_UPTIME_MS);
+    next.recordMigration(
+        tracker.createHandover(1000), /* lastBlockTimeMs= */ 1000, /* hasRecentOutage= */ false);
     next.recordStart(/* lastBlockTimeMs= */ 1000, 60_100);
     recordTick(next, 60_100, /* canAdmitBatch= */ true);
 
@@ -81,7 +80,8 @@ class StallTrackerTest {
         new FixedOwners(/* haveRejoined= */ false, /* isAnySilent= */ true));
     tracker.recordStart(/* lastBlockTimeMs= */ 1000, 9000);
     var next = new StallTracker();
-    next.recordMigration(tracker.createHandover(9000), /* lastBlockTimeMs= */ 9000, LONG_UPTIME_MS);
+    next.recordMigration(
+        tracker.createHandover(9000), /* lastBlockTimeMs= */ 9000, /* hasRecentOutage= */ false);
     next.continueFailoverWait(tracker.describeFailoverWait());
     next.watchPreviousOwners(new FixedOwners(/* haveRejoined= */ false, /* isAnySilent= */ true));
 
@@ -114,7 +114,7 @@ class StallTrackerTest {
     var next = new StallTracker();
 
     next.recordMigration(
-        tracker.createHandover(1000), /* lastBlockTimeMs= */ 1000, LONG_UPTIME_MS - 1);
+        tracker.createHandover(1000), /* lastBlockTimeMs= */ 1000, /* hasRecentOutage= */ true);
 
     assertThat(next.takeStall().refusedProducerIds())
         .containsExactly(IngressStall.ACTIVE_PRODUCERS_ID);
