@@ -204,6 +204,9 @@ public enum ReplayRules {
   /** A join assumes that a blocked producer catches up at 1.25 times its rate. */
   ASSUMED_CATCH_UP_RATE(Revision.V4),
 
+  /** Each refusal or delay of a producer's first batch holds the watermark at a later time. */
+  FORGOTTEN_NEW_PRODUCERS(Revision.V4),
+
   // Outputs and handoffs
 
   /** A block's outputs are routed and sent at once, whatever their size. */

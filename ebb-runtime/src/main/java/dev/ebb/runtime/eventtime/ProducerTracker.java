@@ -55,6 +55,7 @@ public final class ProducerTracker {
    * @param reconnectEndMs until when a client may wait for the owner before the last disconnection
    * @param earlierReconnectEndMs the same for earlier disconnections
    * @param hasSilentOwner whether the last block has prolonged the wait for unknown producers
+   * @param waitsByNewId the producers whose first batch the task holds back
    */
   public record State(
       long offsetMs,
@@ -63,9 +64,10 @@ public final class ProducerTracker {
       long earlierReconnectEndMs,
       Map<Long, ProducerClock> clocksById,
       Map<Long, Hold> holdsByEndMs,
-      @Since(Revision.V5) boolean hasSilentOwner) {
+      @Since(Revision.V5) boolean hasSilentOwner,
+      @Since(Revision.V5) Map<Long, Wait> waitsByNewId) {
     public static final State INITIAL =
-        new State(UNSTARTED, 0, 0, 0, Map.of(), Map.of(), /* hasSilentOwner= */ false);
+        new State(UNSTARTED, 0, 0, 0, Map.of(), Map.of(), /* hasSilentOwner= */ false, Map.of());
 
     /**
      * Returns the state of a new shard, which stays at {@code eventTimeMs} while producers
@@ -85,9 +87,19 @@ public final class ProducerTracker {
 
     static State awaitProducers(Hold hold) {
       return new State(
-          UNSTARTED, 0, 0, 0, Map.of(), Map.of(MAX_BACKOFF_MS, hold), /* hasSilentOwner= */ false);
+          UNSTARTED,
+          0,
+          0,
+          0,
+          Map.of(),
+          Map.of(MAX_BACKOFF_MS, hold),
+          /* hasSilentOwner= */ false,
+          Map.of());
     }
   }
+
+  /** A hold that lasts until the available time {@code endMs}. */
+  public record Wait(Hold hold, long endMs) {}
 
   private final EventTimeSettings settings;
   private final boolean expectsUnknownProducers;
@@ -95,6 +107,8 @@ public final class ProducerTracker {
 
   /** The waits that belong to no producer. */
   private final NavigableMap<Long, Hold> holdsByEndMs;
+
+  private final NavigableMap<Long, Wait> waitsByNewId;
 
   private long offsetMs;
   private long overflowEndMs;
@@ -113,6 +127,7 @@ public final class ProducerTracker {
     this.nowMs = nowMs;
     clocksById = new TreeMap<>(state.clocksById);
     holdsByEndMs = new TreeMap<>(state.holdsByEndMs);
+    waitsByNewId = new TreeMap<>(state.waitsByNewId);
     offsetMs = state.offsetMs == UNSTARTED ? nowMs : state.offsetMs;
     overflowEndMs = state.overflowEndMs;
     reconnectEndMs = state.reconnectEndMs;
@@ -139,6 +154,7 @@ public final class ProducerTracker {
     long availableMs = getAvailableMs();
     clocksById.values().removeIf(clock -> availableMs >= clock.getExpiryMs());
     holdsByEndMs.headMap(availableMs, /* inclusive= */ true).clear();
+    waitsByNewId.values().removeIf(wait -> availableMs >= wait.endMs);
     return new State(
         offsetMs,
         overflowEndMs,
@@ -146,7 +162,8 @@ public final class ProducerTracker {
         earlierReconnectEndMs,
         new LinkedHashMap<>(clocksById),
         new LinkedHashMap<>(holdsByEndMs),
-        hadSilentOwner);
+        hadSilentOwner,
+        new LinkedHashMap<>(waitsByNewId));
   }
 
   public void advanceTime(long timeMs) {
@@ -209,6 +226,7 @@ public final class ProducerTracker {
     ProducerClock previous = clocksById.get(producerId);
     if (previous == null) {
       evictIfFull();
+      waitsByNewId.remove(producerId);
       // The brief holds after other producers' batches would pass a stall's time on without end.
       Hold stallHold = mergeHoldsAfter(availableMs + MAX_PARTITION_SPREAD_MS + DEADLINE_STEP_MS);
       clocksById.put(producerId, ProducerClock.create(batch, settings, stallHold.sendTimeMs()));
@@ -342,11 +360,28 @@ public final class ProducerTracker {
     long availableMs = getAvailableMs();
     ProducerClock clock = clocksById.get(id);
     if (clock == null) {
-      addHold(hold, timeoutMs);
+      waitForNewProducer(id, hold, timeoutMs);
     } else {
       clocksById.put(
           id, clock.startRecovery(hold.sendTimeMs(), availableMs + timeoutMs, availableMs));
     }
+  }
+
+  /** Its batch is as old as at its first stall, however far the other producers have got since. */
+  private void waitForNewProducer(long id, Hold hold, long timeoutMs) {
+    var wait = new Wait(hold, getAvailableMs() + timeoutMs);
+    if (id != IngressStall.UNKNOWN_PRODUCER_ID
+        && (waitsByNewId.size() < MAX_PRODUCER_COUNT || waitsByNewId.containsKey(id))
+        && !ReplayRules.FORGOTTEN_NEW_PRODUCERS.isActive()) {
+      wait =
+          waitsByNewId.merge(
+              id,
+              wait,
+              (earlier, later) ->
+                  new Wait(
+                      earlier.hold.mergeHold(later.hold), Math.max(earlier.endMs, later.endMs)));
+    }
+    addHold(wait.hold, timeoutMs);
   }
 
   private List<ProducerClock.Recovery> listRecoveries() {

@@ -262,6 +262,30 @@ class PartitionWatermarkTest {
     assertThat(lagMs).isEqualTo(ReplayRules.BRIEF_RECONNECT_WAITS.isActiveIn(revision) ? 2000 : 0);
   }
 
+  @ParameterizedTest
+  @CsvSource({"V4, true", "V5, true", "V5, false"})
+  void waitsForNewProducerAsLongAsItsFirstBatchIsHeldBack(Revision revision, boolean isRefused) {
+    sendCurrentRecords(5, 1);
+    long stallTimeMs = partition.timeMs;
+    List<Long> ids = List.of(2L);
+
+    long watermarkMs =
+        revision.call(
+            () -> {
+              for (int second = 0; second < 100; second++) {
+                partition.applyStall(
+                    BACKPRESSURE, isRefused ? List.of() : ids, isRefused ? ids : List.of());
+                sendCurrentRecords(1, 1);
+              }
+              return partition.getWatermark().timeMs();
+            });
+
+    assertThat(watermarkMs > stallTimeMs)
+        .isEqualTo(ReplayRules.FORGOTTEN_NEW_PRODUCERS.isActiveIn(revision));
+    sendCurrentRecords(12, 1);
+    assertHeldAt(partition.timeMs);
+  }
+
   @ParameterizedTest(name = "the first owner is silent: {0}")
   @ValueSource(booleans = {false, true})
   void remembersSilentOwnerAtSecondFailover(boolean isSilent) {
