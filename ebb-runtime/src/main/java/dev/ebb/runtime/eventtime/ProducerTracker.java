@@ -202,6 +202,9 @@ public final class ProducerTracker {
     for (long id : stall.refusedProducerIds()) {
       if (id == IngressStall.ACTIVE_PRODUCERS_ID && stall.hasRefusedActiveProducers()) {
         waitForActiveProducers(hold, MAX_BACKOFF_MS);
+        // The unknown producers of an earlier stall may be in a backoff for this owner too.
+        Hold pending = mergeStallHolds();
+        addHold(pending, pending.equals(Hold.NONE) ? 0 : MAX_BACKOFF_MS);
       } else if (id == IngressStall.MISDIRECTED_PRODUCERS_ID) {
         waitForActiveProducers(hold, RECONNECT_TIMEOUT_MS);
       } else {
@@ -227,9 +230,8 @@ public final class ProducerTracker {
     if (previous == null) {
       evictIfFull();
       waitsByNewId.remove(producerId);
-      // The brief holds after other producers' batches would pass a stall's time on without end.
-      Hold stallHold = mergeHoldsAfter(availableMs + MAX_PARTITION_SPREAD_MS + DEADLINE_STEP_MS);
-      clocksById.put(producerId, ProducerClock.create(batch, settings, stallHold.sendTimeMs()));
+      clocksById.put(
+          producerId, ProducerClock.create(batch, settings, mergeStallHolds().sendTimeMs()));
       return false;
     }
     if (previous.findRecovery(availableMs) != null) {
@@ -396,6 +398,11 @@ public final class ProducerTracker {
       long endMs = Math.ceilDiv(getAvailableMs() + durationMs, DEADLINE_STEP_MS) * DEADLINE_STEP_MS;
       holdsByEndMs.merge(endMs, hold, Hold::mergeHold);
     }
+  }
+
+  /** The brief holds after other producers' batches would pass a stall's time on without end. */
+  private Hold mergeStallHolds() {
+    return mergeHoldsAfter(getAvailableMs() + MAX_PARTITION_SPREAD_MS + DEADLINE_STEP_MS);
   }
 
   private Hold mergeHoldsAfter(long availableMs) {

@@ -247,6 +247,20 @@ class PartitionWatermarkTest {
     assertHeldAt(moveTimeMs);
   }
 
+  @Test
+  void renewsWaitOfFailoverAtMoveToReturnedNode() {
+    sendCurrentRecords(5, 1);
+    long stallTimeMs = partition.timeMs;
+    partition.stallFor(DISCONNECTION, 3000);
+    sendCurrentRecords(9, 1);
+    partition.applyStall(PAUSE, List.of(), List.of(IngressStall.ACTIVE_PRODUCERS_ID));
+
+    sendCurrentRecords(11, 1);
+    assertHeldAt(stallTimeMs);
+    sendCurrentRecords(2, 1);
+    assertHeldAt(partition.timeMs);
+  }
+
   @ParameterizedTest
   @EnumSource(names = {"V4", "V5"})
   void endsWaitAfterMoveOnceActiveProducersHaveReturned(Revision revision) {
