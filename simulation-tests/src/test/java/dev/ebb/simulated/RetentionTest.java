@@ -65,6 +65,24 @@ class RetentionTest {
         .isLessThan((long) RECORD_BYTES * client.acknowledged.size() / 2);
   }
 
+  /** Twice the documented delay, at each phase of the workers' polls. */
+  @Test
+  void appliesASettingOnEachWorkerWithinFourSeconds() {
+    SimulatedCluster cluster = startClusterWithRecords();
+
+    for (long retentionMs = 600_000; retentionMs < 600_010; retentionMs++) {
+      setRetention(cluster, retentionMs);
+      simulation.runFor(Duration.ofMillis(3900));
+      var applied = new ArrayList<Long>();
+      List<SimulatedNode> workers = cluster.listNodes(SimulatedNode::isWorker);
+      workers.forEach(
+          node -> node.call(service -> applied.add(service.findSettings("output").retentionMs())));
+      simulation.runFor(Duration.ofMillis(300));
+
+      assertThat(applied).hasSameSizeAs(workers).containsOnly(retentionMs);
+    }
+  }
+
   @Test
   void forwardClockJumpDeletesNoRecordEarly() {
     SimulatedCluster cluster = startClusterWithRecords();

@@ -8,8 +8,12 @@ import com.sun.net.httpserver.HttpServer;
 import dev.ebb.admin.http.Json;
 import dev.ebb.cli.MockHttpServers;
 import dev.ebb.coordinator.ClusterStatus;
+import dev.ebb.coordinator.CoordinatorStatus;
 import dev.ebb.coordinator.diagnosis.Diagnosis;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.PrintStream;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -114,6 +118,26 @@ class ElectionRetryTest {
     responses.addAll(List.of(NO_LEADER, REFUSED));
     assertThatThrownBy(() -> runCommand(new DeployCommand(), "--pipeline=demo"))
         .hasMessage("refused");
+  }
+
+  @Test
+  void printsTheCoordinatorsAfterAReplacementThatCausesAnElection() {
+    var before = new Response(200, List.of(new CoordinatorStatus(1, "old:7000", "leader")));
+    var after = new Response(200, List.of(new CoordinatorStatus(4, "new:7000", "leader")));
+    responses.addAll(List.of(before, ACCEPTED, before, ACCEPTED, NO_LEADER, after));
+    var output = new ByteArrayOutputStream();
+    PrintStream standardOutput = System.out;
+    System.setOut(new PrintStream(output, true, StandardCharsets.UTF_8));
+    try {
+      String url = "--url=http://127.0.0.1:" + server.getAddress().getPort();
+      assertThat(new CommandLine(new CoordinatorsCommand()).execute("replace", "1", "4", url))
+          .isZero();
+    } finally {
+      System.setOut(standardOutput);
+    }
+
+    assertThat(output.toString(StandardCharsets.UTF_8))
+        .matches("NODE +STATE +ADDRESS\\R4 +leader +new:7000\\R");
   }
 
   private int runCommand(Callable<Integer> command, String... options) throws Exception {
