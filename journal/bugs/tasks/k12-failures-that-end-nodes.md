@@ -6,7 +6,8 @@
 | --- | --- |
 | An `Error` of user code ended two processes before its task stopped | Fixed. Unless the JVM or the engine has failed, the worker joins again within its process, and its coordinator keeps running. |
 | `ebb state get` halted the node if a key type, a codec or an accessor threw an `Error` | Fixed. The command gets the error. `StateReadTest` has the key type's case. |
-| A record that exhausts the heap or never returns ends its process | Open for workers: a JVM can neither stop a thread nor confine that error to one. The task stops after two exits at most. [No coordinator ends any more](../../decisions/worker-as-a-child-process.md). |
+| A record that loops for ever ends its process | [Fixed](endless-record-ends-process.md) for loops in the pipeline's jar. |
+| A record that exhausts the heap or blocks within the JDK ends its process | Open for workers: a JVM can neither stop a thread nor confine that error to one. The task stops after two exits at most. [No coordinator ends any more](../../decisions/worker-as-a-child-process.md). |
 | An exception in the handler of an internal message halts the node | Kept. The handler may have updated half of its state, and going on could acknowledge what is not stored. |
 | A slow call delays all tasks of its worker | Open. See [records-that-stop-a-task.md](../../decisions/records-that-stop-a-task.md). |
 

@@ -4,18 +4,20 @@ import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.ObjectStore;
 import dev.ebb.cluster.metadata.Deployment;
 import dev.ebb.cluster.metadata.Layout;
+import dev.ebb.runtime.graph.StageGraph;
 import dev.ebb.runtime.graph.Topology;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +41,7 @@ public final class PipelineVersions {
   private final EventLoop loop;
   private final VersionLoader loader;
   private final NavigableMap<Integer, CompletableFuture<LoadedPipeline>> loadsByVersion =
-      new TreeMap<>();
+      new ConcurrentSkipListMap<>();
   private final Map<Integer, Long> senderUseNanosByVersion = new HashMap<>();
   private final Set<Integer> unloadableVersions = ConcurrentHashMap.newKeySet();
   private final Set<Integer> abandonedVersions = new HashSet<>();
@@ -118,6 +120,15 @@ public final class PipelineVersions {
         .removeIf(entry -> releaseIfAbandoned(entry.getKey(), entry.getValue()));
   }
 
+  /** Returns each instance of each loaded version. Any thread may call it. */
+  public List<StageGraph> listGraphs() {
+    return loadsByVersion.values().stream()
+        .filter(load -> load.state() == Future.State.SUCCESS)
+        .flatMap(load -> load.resultNow().topologies().stream())
+        .map(Topology::graph)
+        .toList();
+  }
+
   /** Records that {@code chain} of the current version has not returned from a repeated record. */
   public void addUnrepeatableChain(int chain) {
     unrepeatableChains.add(chain);
@@ -188,7 +199,7 @@ public final class PipelineVersions {
             .noneMatch(each -> each.graph().hasAbandonedCall())) {
       return false;
     }
-    LOG.warn("Loading version {} again, since one of its speculative calls was abandoned", version);
+    LOG.warn("Loading version {} again, since one of its calls was abandoned", version);
     abandonedVersions.add(version);
     releaseLoad(load);
     return true;

@@ -8,21 +8,28 @@ import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.metadata.Candidate;
 import dev.ebb.cluster.metadata.Command;
+import dev.ebb.deploy.PipelineVersions;
 import dev.ebb.runtime.graph.Speculation;
+import dev.ebb.runtime.graph.StageGraph;
 import dev.ebb.runtime.operator.CallGuard;
+import dev.ebb.runtime.operator.ChainExecutor;
 import dev.ebb.worker.task.RunningTasks;
 import dev.ebb.worker.task.RunningTasks.Turn;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Watches a worker's loop from another loop. While one call of user code blocks the worker, it
- * keeps the leader from fencing it. At the record timeout it reports the call and ends the process,
- * since a JVM cannot stop a thread. A {@link Speculation} is abandoned long before that.
+ * keeps the leader from fencing it. At the record timeout it reports the call and abandons it. If
+ * that fails it ends the process, since a JVM cannot stop a thread. A {@link Speculation} is
+ * abandoned long before that.
  *
  * <p>It measures time in its own checks, so a pause of the whole process does not count.
  */
@@ -55,6 +62,8 @@ final class Watchdog implements AutoCloseable {
   private final ControlPlane control;
   private final Incarnation worker;
   private final RunningTasks runningTasks;
+  private final PipelineVersions versions;
+  private final CompletableFuture<Boolean> closed = new CompletableFuture<>();
   private final AtomicLong tickCount = new AtomicLong();
   private final Cancellable checks;
   private volatile @Nullable Candidate candidate;
@@ -65,7 +74,12 @@ final class Watchdog implements AutoCloseable {
   private Duration blockedTime = Duration.ZERO;
   private @Nullable WatchdogSession session;
 
-  Watchdog(WorkerEnvironment environment, ControlPlane control, RunningTasks runningTasks) {
+  Watchdog(
+      WorkerEnvironment environment,
+      ControlPlane control,
+      RunningTasks runningTasks,
+      PipelineVersions versions) {
+    this.versions = versions;
     this.control = control;
     this.runningTasks = runningTasks;
     loop = environment.systemLoop();
@@ -96,6 +110,7 @@ final class Watchdog implements AutoCloseable {
 
   @Override
   public void close() {
+    closed.complete(true);
     checks.cancel();
     loop.execute(this::releaseSession);
   }
@@ -175,7 +190,14 @@ final class Watchdog implements AutoCloseable {
             guard.listRecordsToSkip(),
             guard.isRepeatingBlock());
     new Exit(turn.task() + " failed " + failure.describeError(worker))
-        .submitReport(failure.createCommand(worker));
+        .submitReport(failure.createCommand(worker), !hasFilledHeap && isInPipelineJar(stack));
+  }
+
+  /** Only the classes of a pipeline's jar have the checks that end an abandoned call. */
+  private static boolean isInPipelineJar(StackTraceElement[] stack) {
+    return Arrays.stream(stack)
+        .map(StackTraceElement::getClassLoaderName)
+        .anyMatch(name -> name != null && !List.of("app", "platform").contains(name));
   }
 
   /** A deploy runs recent records through the candidate, outside the tasks' turns. */
@@ -187,7 +209,9 @@ final class Watchdog implements AutoCloseable {
               "it has been testing %s for %d s".formatted(subject, blockedTime.toSeconds()));
     } else {
       String error = "refuses " + subject + ": a recent record " + describeTimeout(recordTimeout);
-      new Exit("this node " + error).submitReport(new Command.RecordLoad(next.id(), worker, error));
+      new Exit("this node " + error)
+          .submitReport(
+              new Command.RecordLoad(next.id(), worker, error), /* mayAbandonCall= */ false);
     }
   }
 
@@ -217,19 +241,48 @@ final class Watchdog implements AutoCloseable {
     }
   }
 
-  /** Ends the process once the leader has stored a report, or has failed to do so in time. */
+  /**
+   * Ends the process once the leader has stored a report, or has failed to do so in time. A worker
+   * whose call can be abandoned closes instead, and joins again.
+   */
   private final class Exit {
     private final String message;
     private final WatchdogSession reportSession = control.openWatchdogSession(loop);
+    private final Cancellable reportTimer;
 
     Exit(String message) {
       this.message = message;
       checks.cancel();
-      loop.schedule(REPORT_TIMEOUT, this::endProcess);
+      reportTimer = loop.schedule(REPORT_TIMEOUT, this::endProcess);
     }
 
-    void submitReport(Command report) {
-      reportSession.submit(report, this::endProcess);
+    void submitReport(Command report, boolean mayAbandonCall) {
+      reportSession.submit(report, mayAbandonCall ? this::abandonCall : this::endProcess);
+    }
+
+    /** It follows the report, which would be refused once the worker has fenced itself. */
+    private void abandonCall() {
+      reportTimer.cancel();
+      reportSession.close();
+      if (closed.isDone()) {
+        return;
+      }
+      List<StageGraph> graphs = versions.listGraphs();
+      Speculation call = Speculation.abandonRealCalls(graphs, ChainExecutor.class);
+      var _ = closed.thenRun(call::close);
+      endProcessUnless(
+          () -> graphs.stream().anyMatch(StageGraph::hasAbandonedCall), Speculation.TIMEOUT);
+      endProcessUnless(() -> false, REPORT_TIMEOUT);
+    }
+
+    private void endProcessUnless(BooleanSupplier isClosing, Duration delay) {
+      loop.schedule(
+          delay,
+          () -> {
+            if (!closed.isDone() && !isClosing.getAsBoolean()) {
+              endProcess();
+            }
+          });
     }
 
     private void endProcess() {

@@ -173,7 +173,7 @@ public final class Worker implements AutoCloseable {
         new Rollout(services, table, topicService::updateTopics, this::close, this::getLongestCall);
     rollout.followDeployment();
     RunningTasks runningTasks = taskServices.scheduler().getCores().getRunningTasks();
-    watchdog = new Watchdog(environment, control, runningTasks);
+    watchdog = new Watchdog(environment, control, runningTasks, versions);
     callSampler = new CallSampler(environment.systemLoop(), runningTasks);
     startTicksUnlessStandby();
     control.addListener(new ControlListener());
@@ -384,7 +384,7 @@ public final class Worker implements AutoCloseable {
   /** The error may have interrupted any update, so nothing but the report follows it. */
   private void reportCrash(ScheduledTask task, Throwable error) {
     if (error instanceof Speculation.AbandonedError) {
-      closeAndRejoin(); // No record is at fault, but the tasks need another instance of their code.
+      closeAndRejoin(); // The watchdog has reported any record at fault. The tasks need new code.
       return;
     }
     watchdog.recordCallFailure();

@@ -251,6 +251,19 @@ public final class EbbProcesses {
     return lines;
   }
 
+  /**
+   * Returns the logs of all nodes of the cluster that {@code startCluster} has given that number.
+   */
+  String readLogs(int startNumber) throws IOException {
+    var text = new StringBuilder();
+    try (Stream<Path> files = Files.list(directory.resolve("data-" + startNumber + "/logs"))) {
+      for (Path file : files.toList()) {
+        text.append(Files.readString(file));
+      }
+    }
+    return text.toString();
+  }
+
   /** Returns the file that receives the command's output. */
   Path startEbb(List<String> arguments) throws IOException {
     Path outputFile = Files.createTempFile(directory, arguments.getFirst(), ".txt");

@@ -149,6 +149,9 @@ class FailingRecordIT {
     sendCompletingCommand("next");
     verifyOutputs();
     assertThat(fetchCoordinatorPids()).hasSize(3).isEqualTo(coordinatorPids);
+    assertThat(ebb.readLogs(0))
+        .as("the cause of a process's exit")
+        .doesNotContainPattern("IllegalStateException.*record timeout");
   }
 
   @Test

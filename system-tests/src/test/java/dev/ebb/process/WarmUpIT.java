@@ -3,13 +3,10 @@ package dev.ebb.process;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.StringSerializer;
@@ -49,10 +46,10 @@ class WarmUpIT {
       await()
           .atMost(EbbProcesses.TIMEOUT)
           .untilAsserted(
-              () -> assertThat(readLogs()).containsPattern("The warm-up ended after [1-9]"));
+              () -> assertThat(ebb.readLogs(0)).containsPattern("The warm-up ended after [1-9]"));
     }
 
-    assertThat(readLogs()).doesNotContain("[private");
+    assertThat(ebb.readLogs(0)).doesNotContain("[private");
     assertThat(ebb.readLines("counted", "test", _ -> true))
         .allMatch(line -> line.matches("\\d+ (\\d+) \\1 \\1"));
     waitForAllCopies();
@@ -73,13 +70,13 @@ class WarmUpIT {
       ebb.runEbb("scale", "3", ebb.getUrlOption());
       await()
           .atMost(EbbProcesses.TIMEOUT)
-          .untilAsserted(() -> assertThat(readLogs()).contains("The warm-up ended after"));
+          .untilAsserted(() -> assertThat(ebb.readLogs(0)).contains("The warm-up ended after"));
     }
 
     waitForAllCopies();
     assertThat(ebb.readLines("copies", "test", _ -> true))
         .noneMatch(line -> line.equals("half built"));
-    assertThat(readLogs()).doesNotContain("record timeout", "TimeoutException");
+    assertThat(ebb.readLogs(0)).doesNotContain("record timeout", "TimeoutException");
   }
 
   private KafkaProducer<String, String> createProducer() {
@@ -103,15 +100,5 @@ class WarmUpIT {
       producer.send(new ProducerRecord<>("lines", Integer.toString(key), key + " " + sequence));
     }
     sequence++;
-  }
-
-  private String readLogs() throws IOException {
-    var text = new StringBuilder();
-    try (Stream<Path> files = Files.list(directory.resolve("data-0/logs"))) {
-      for (Path file : files.toList()) {
-        text.append(Files.readString(file));
-      }
-    }
-    return text.toString();
   }
 }

@@ -72,6 +72,23 @@ public final class Speculation implements AutoCloseable {
     RUNNING.forEach(Speculation::abandon);
   }
 
+  /**
+   * Abandons the real calls below a method of {@code caller}, until the result is closed. Their
+   * worker must have been fenced.
+   */
+  public static Speculation abandonRealCalls(List<StageGraph> graphs, Class<?> caller) {
+    Speculation calls =
+        begin(
+            graphs,
+            _ ->
+                StackWalker.getInstance()
+                    .walk(
+                        frames ->
+                            frames.anyMatch(each -> each.getClassName().equals(caller.getName()))));
+    calls.abandon();
+    return calls;
+  }
+
   /** Abandons the speculations whose timeout is no longer than {@code blockedTime}. */
   public static void abandonOverdue(Duration blockedTime) {
     RUNNING.stream()

@@ -17,6 +17,7 @@ import dev.ebb.runtime.eventtime.BatchSender;
 import dev.ebb.runtime.eventtime.IngressStall;
 import dev.ebb.runtime.eventtime.compat.Stall;
 import dev.ebb.runtime.graph.Edge;
+import dev.ebb.runtime.graph.Speculation;
 import dev.ebb.runtime.graph.Topology;
 import dev.ebb.runtime.keyed.TaskState;
 import dev.ebb.runtime.watermark.LinkWatermark;
@@ -304,6 +305,9 @@ public final class ChainExecutor {
 
   /** Ends a block whose last {@link #drain} has returned true. It may write dead letters. */
   public void finishBlock() {
+    if (chain.topology.graph().hasAbandonedCall()) {
+      throw new Speculation.AbandonedError(); // A call may have caught it, and returned.
+    }
     callInBlock(
         () -> {
           combineStages.finishBlock();
