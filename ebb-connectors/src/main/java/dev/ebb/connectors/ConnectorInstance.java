@@ -184,15 +184,30 @@ final class ConnectorInstance {
         outcome ->
             finishStep(
                 outcome instanceof Outcome.Rejected(String reason)
-                    ? new Problem(Severity.RETRYING, reason)
+                    ? describeRejection(reason)
                     : null));
   }
 
-  /** Only a failure of the cluster itself passes without an operator. */
+  /** An attached command waits to take over from the other connector. */
+  private Problem describeRejection(String reason) {
+    return connector.definition().isDetached()
+            && reason.endsWith(ConnectorChange.PrepareSource.CONFLICT)
+        ? new Problem(
+            Severity.REFUSED, reason + "; stop it first, and this one resumes at its offsets")
+        : new Problem(Severity.RETRYING, reason);
+  }
+
+  /**
+   * A failure of the cluster passes without an operator. So may one with settings that a
+   * preparation has accepted, and an outage of a Kafka cluster that the source has reached before.
+   */
   private void recordFailure(Throwable failure) {
+    boolean mayPass =
+        failure instanceof RpcException
+            || connector.state() == Connector.State.PREPARED
+            || (connector.assignment() != null && ConnectorException.isOutage(failure));
     finishStep(
-        ConnectorException.toProblem(
-            failure, failure instanceof RpcException ? Severity.RETRYING : Severity.FAILED));
+        ConnectorException.toProblem(failure, mayPass ? Severity.RETRYING : Severity.FAILED));
     if (isStopping && loaded == null) {
       stopRuntime();
     }

@@ -6,6 +6,7 @@ import dev.ebb.coordinator.latency.LateWindow;
 import dev.ebb.planner.Explanation;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -116,7 +117,15 @@ public record ClusterStatus(
       int partitions,
       long lagRecords,
       @Nullable Long lagMs,
-      List<TaskProgress.Source> stoppedPartitions) {}
+      List<TaskProgress.Source> stoppedPartitions) {
+    /** Returns a connector of this source that needs no restart, although it copies nothing. */
+    Optional<ConnectorStatus> findActiveConnector(List<ConnectorStatus> connectors) {
+      return connectors.stream()
+          .filter(each -> each.topic().equals(topic) && each.target().equals(name))
+          .filter(each -> List.of("starting", "retrying").contains(each.state()))
+          .findFirst();
+    }
+  }
 
   /** The records written to an output topic, in all and per second. */
   public record Output(long records, double rate) {

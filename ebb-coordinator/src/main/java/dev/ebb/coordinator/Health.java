@@ -3,6 +3,7 @@ package dev.ebb.coordinator;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.coordinator.diagnosis.Diagnosis;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 
 /**
@@ -90,7 +91,15 @@ public record Health(String state, String reason) {
         .map(
             source ->
                 new Health(
-                    "source stopped", "the connector of '" + source.name() + "' does not report"))
+                    "source stopped",
+                    source
+                        .findActiveConnector(status.connectors())
+                        .map(
+                            each ->
+                                each.name()
+                                    + ": "
+                                    + Objects.requireNonNullElse(each.error(), each.state()))
+                        .orElse("the connector of '" + source.name() + "' does not report")))
         .findFirst();
   }
 

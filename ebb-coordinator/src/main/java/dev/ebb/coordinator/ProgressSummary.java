@@ -94,7 +94,7 @@ final class ProgressSummary {
     return timesMs;
   }
 
-  List<String> describeWaits() {
+  List<String> describeWaits(List<ConnectorStatus> connectors) {
     var waits = new ArrayList<String>();
     for (ClusterStatus.Source source : listSources()) {
       if (readerKindsByTopic.containsKey(source.topic()) && !source.state().equals("current")) {
@@ -104,14 +104,26 @@ final class ProgressSummary {
                     readerKindsByTopic.get(source.topic()),
                     source.name(),
                     source.topic(),
-                    source.stoppedPartitions().isEmpty()
-                        ? source.lagRecords() + " records behind"
-                        : "stopped; restart its connector, or run 'ebb sources retire %s %s'"
-                            .formatted(source.topic(), source.name())));
+                    describeDelay(source, connectors)));
       }
     }
     waits.addAll(partitionWaits.describeWaits());
     return waits;
+  }
+
+  private static String describeDelay(
+      ClusterStatus.Source source, List<ConnectorStatus> connectors) {
+    if (source.stoppedPartitions().isEmpty()) {
+      return source.lagRecords() + " records behind";
+    }
+    return source
+        .findActiveConnector(connectors)
+        .map(
+            connector ->
+                "stopped while connector '%s' is %s".formatted(connector.name(), connector.state()))
+        .orElse(
+            "stopped; restart its connector, or run 'ebb sources retire %s %s'"
+                .formatted(source.topic(), source.name()));
   }
 
   private static ClusterStatus.Source summarizeSource(

@@ -86,7 +86,7 @@ final class StatusBuilder {
     ClusterStatus.Pipeline pipeline = summarizePipeline();
     ClusterStatus.Tasks tasks = summarizeTasks();
     waits.addAll(state.getCatalog().describeBlockedSinks());
-    waits.addAll(progressSummary.describeWaits());
+    waits.addAll(progressSummary.describeWaits(view == null ? List.of() : view.connectors()));
     Collection<WorkerReport> workerReports = reports.getWorkerReports();
     return new ClusterStatus(
         leader == null ? null : leader.value(),

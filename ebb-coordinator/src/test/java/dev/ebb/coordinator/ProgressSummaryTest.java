@@ -10,6 +10,8 @@ import dev.ebb.cluster.metadata.Deployment;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ProgressSummaryTest {
   private static final long NOW_MS = 3_600_000;
@@ -27,7 +29,7 @@ class ProgressSummaryTest {
     addPartition(new TaskId(0, 0), NOW_MS, 0, 5);
     addPartition(new TaskId(1, 0), NOW_MS, 600_000, 5);
 
-    assertThat(summary.describeWaits()).isEmpty();
+    assertThat(summary.describeWaits(List.of())).isEmpty();
   }
 
   @Test
@@ -35,7 +37,7 @@ class ProgressSummaryTest {
     addPartition(new TaskId(0, 0), NOW_MS, 0, 5);
     addPartition(new TaskId(1, 0), NOW_MS - 600_000, 0, 6);
 
-    assertThat(summary.describeWaits()).isEmpty();
+    assertThat(summary.describeWaits(List.of())).isEmpty();
   }
 
   @Test
@@ -44,7 +46,7 @@ class ProgressSummaryTest {
     addPartition(new TaskId(1, 0), NOW_MS, 600_000, 6);
     addPartition(new TaskId(1, 1), NOW_MS - 120_000, 600_000, 6);
 
-    assertThat(summary.describeWaits())
+    assertThat(summary.describeWaits(List.of()))
         .containsExactly(
             "windows wait for partition 1 of topic 'orders', whose watermark 1970-01-01T00:48:00Z"
                 + " is 120 s behind the latest");
@@ -55,18 +57,18 @@ class ProgressSummaryTest {
     addPartition(new TaskId(0, 0), NOW_MS - 120_000, 0, 5);
     addPartition(new TaskId(1, 0), NOW_MS, 600_000, 5);
 
-    assertThat(summary.describeWaits()).isEmpty();
+    assertThat(summary.describeWaits(List.of())).isEmpty();
   }
 
   @Test
   void namesTopicWithoutRecordsOnceItHoldsAnotherBack() {
     addPartition(new TaskId(1, 0), 0, 0, 5);
     addPartition(new TaskId(1, 1), 0, 0, 5);
-    assertThat(summary.describeWaits()).isEmpty();
+    assertThat(summary.describeWaits(List.of())).isEmpty();
 
     addPartition(new TaskId(0, 0), NOW_MS, 0, 5);
     addPartition(new TaskId(0, 1), 0, 0, 5);
-    assertThat(summary.describeWaits())
+    assertThat(summary.describeWaits(List.of()))
         .containsExactly(
             "windows wait for topic 'orders', which has had no record and no connector; write to"
                 + " it, or run 'ebb sources idle orders'");
@@ -77,7 +79,7 @@ class ProgressSummaryTest {
     addPartition(new TaskId(0, 0), NOW_MS, 0, 5);
     addPartition(new TaskId(1, 0), 0, 0, 5);
 
-    assertThat(summary.describeWaits()).isEmpty();
+    assertThat(summary.describeWaits(List.of())).isEmpty();
   }
 
   @Test
@@ -88,7 +90,7 @@ class ProgressSummaryTest {
         NOW_MS,
         new TaskProgress.Tracker(0, List.of(5), /* hasStarted= */ true, recovery));
 
-    assertThat(summary.describeWaits())
+    assertThat(summary.describeWaits(List.of()))
         .containsExactly(
             "windows wait up to 63 s for the producers of partition 1 of topic 'clicks' to catch up"
                 + " after a stall; known producers that are behind: 2");
@@ -102,9 +104,27 @@ class ProgressSummaryTest {
             new TaskProgress.Source(1, "upstream", 0, /* lagRecords= */ 70, 0, /* lagMs= */ null)),
         new TaskProgress.StageWatermark("clicks", 0, /* tracker= */ null, /* isAwaited= */ true));
 
-    assertThat(summary.describeWaits())
+    assertThat(summary.describeWaits(List.of()))
         .containsExactly(
             "joins wait for source 'upstream' of topic 'clicks', which is 70 records behind");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "retrying, stopped while connector 'copier' is retrying",
+    "stopped, ebb sources retire"
+  })
+  void advisesToRetireASourceOnlyIfItsConnectorHasStopped(String state, String expectedText) {
+    var source = new TaskProgress.Source(1, "events", 0, 0, /* silenceMs= */ 60_000, null);
+    var watermark = new TaskProgress.StageWatermark("orders", 0, null, /* isAwaited= */ true);
+    addTask(new TaskId(1, 0), List.of(source), watermark);
+    var connector =
+        new ConnectorStatus("copier", "kafka-source", "orders", "events", state, true, 0, 0, null);
+
+    assertThat(summary.describeWaits(List.of(connector)))
+        .singleElement()
+        .asString()
+        .contains(expectedText);
   }
 
   private void addPartition(

@@ -15,11 +15,13 @@ import dev.ebb.api.sink.SinkWriter;
 import dev.ebb.api.sink.TransactionalSink;
 import dev.ebb.api.sink.TransactionalSink.Position;
 import dev.ebb.benchmarks.cluster.FreePorts;
+import dev.ebb.connectors.common.UnknownFailure;
 import dev.ebb.connectors.jdbc.JdbcSinkFactory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.sql.Connection;
 import java.sql.DriverManager;
+import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -200,6 +202,53 @@ class JdbcSinkIT {
         "{\"truckId\": 1, \"order\": \"a\"}", "{\"truckId\": 1, \"fuel\": 2}", "{\"truckId\": 1}");
 
     assertThat(database.executeSql(ROWS)).containsExactly("1 a 2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"PRIMARY KEY DEFERRABLE", "GENERATED ALWAYS AS IDENTITY PRIMARY KEY"})
+  void upsertsByAnyKindOfPrimaryKey(String constraint) throws Exception {
+    openTable("id int " + constraint + ", depot int");
+    writeValues("{\"id\": 7, \"depot\": 1}", "{\"id\": 7, \"depot\": 2}", "{\"id\": 8}");
+
+    assertThat(database.executeSql("SELECT * FROM other ORDER BY 1"))
+        .containsExactly("7 2", "8 null");
+  }
+
+  @Test
+  void rejectsARowThatAPolicyForbidsButRetriesAMissingPrivilege() throws Exception {
+    openTable("id int, words tsquery");
+    database.executeSql(
+        """
+        CREATE ROLE restricted LOGIN PASSWORD 'secret';
+        GRANT ALL ON other, ebb_sink_offsets TO restricted;
+        ALTER TABLE other ENABLE ROW LEVEL SECURITY;
+        CREATE POLICY positive ON other USING (id > 0)
+        """);
+    properties.putAll(Map.of("user", "restricted", "password", "secret"));
+    writer = createSink("other").openWriter("restricted");
+
+    for (String value : List.of("{\"id\": 0}", "{\"id\": 1, \"words\": \"a & & b\"}")) {
+      assertThatThrownBy(() -> writeValues(value))
+          .isInstanceOf(RejectedRecordException.class)
+          .hasCauseInstanceOf(SQLException.class);
+    }
+    database.executeSql("REVOKE INSERT ON other FROM restricted");
+    assertThatThrownBy(() -> writeValues("{\"id\": 1}")).isInstanceOf(IOException.class);
+  }
+
+  @Test
+  void namesTheRecordOfATriggersOwnErrorWithoutBlamingIt() throws Exception {
+    openTable("id int");
+    database.executeSql(
+        """
+        CREATE FUNCTION fail() RETURNS trigger LANGUAGE plpgsql
+          AS $$BEGIN RAISE SQLSTATE 'ZZ001'; END$$;
+        CREATE TRIGGER fail BEFORE INSERT ON other FOR EACH ROW EXECUTE FUNCTION fail()
+        """);
+
+    assertThatThrownBy(() -> writeValues("{\"id\": 1}"))
+        .isInstanceOf(RejectedRecordException.class)
+        .hasCauseInstanceOf(UnknownFailure.class);
   }
 
   @Test

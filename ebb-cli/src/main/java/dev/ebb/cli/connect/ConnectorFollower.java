@@ -67,7 +67,9 @@ final class ConnectorFollower {
     if (isReplaced && (!definition.isSource() || definition.isDetached())) {
       throw new IOException("another command has taken over the connector " + status.name());
     }
-    if (status.hasFailed() && !isReplaced) {
+    boolean hasDetached = status.isDetached() && isPrepared;
+    // The other partitions of a started connector continue.
+    if (status.hasFailed() && !isReplaced && !(hasDetached && definition.isDetached())) {
       if (definition.isDetached()) {
         client.changeConnector(definition.name(), new ConnectorChange.Stop());
       }
@@ -78,10 +80,11 @@ final class ConnectorFollower {
       throw new IOException(error);
     }
     if (status.error() != null && !status.error().equals(printedError)) {
-      System.err.println(Failures.MESSAGE_PREFIX + status.error() + "; retrying");
+      System.err.println(
+          Failures.MESSAGE_PREFIX + status.error() + (status.hasFailed() ? "" : "; retrying"));
     }
     printedError = status.error();
-    boolean hasEnded = status.state().equals("stopped") || (status.isDetached() && isPrepared);
+    boolean hasEnded = status.state().equals("stopped") || hasDetached;
     if (hasEnded) {
       System.out.printf("connector %s is %s%n", status.name(), status.state());
     }

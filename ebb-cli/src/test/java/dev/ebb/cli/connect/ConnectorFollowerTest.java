@@ -15,8 +15,9 @@ import java.net.URI;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class ConnectorFollowerTest {
@@ -25,8 +26,12 @@ class ConnectorFollowerTest {
   private final AtomicInteger pollCount = new AtomicInteger();
   private final List<String> requestPaths = new CopyOnWriteArrayList<>();
 
-  @Test
-  void detachesFromARetryingConnectorOnceItIsPrepared() throws Exception {
+  private volatile String preparedState;
+
+  @ParameterizedTest
+  @ValueSource(strings = {"retrying", "failed"})
+  void detachesFromAConnectorWithAProblemOnceItIsPrepared(String state) throws Exception {
+    preparedState = state;
     var definition =
         new ConnectorDefinition(
             "sink",
@@ -58,7 +63,8 @@ class ConnectorFollowerTest {
       if (exchange.getRequestURI().getPath().startsWith(ConnectorRoutes.ATTACHMENT_PATH)) {
         pollCount.incrementAndGet();
       }
-      String state = pollCount.get() > PREPARED_POLL_NUMBER ? "stopped" : "retrying";
+      String activeState = pollCount.get() == PREPARED_POLL_NUMBER ? preparedState : "retrying";
+      String state = pollCount.get() > PREPARED_POLL_NUMBER ? "stopped" : activeState;
       var status =
           new ConnectorStatus("sink", "http", "alerts", "pager", state, true, 1, 0, "status 404");
       var lease =

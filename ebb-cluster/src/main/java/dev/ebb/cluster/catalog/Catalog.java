@@ -183,6 +183,9 @@ public final class Catalog {
   }
 
   private long findUnreadOffset(String topic, int partition, long nowMs) {
+    if (connectors.isPreparingSink(topic)) {
+      return 0; // Its first offsets are the oldest ones, which it has read and not yet committed.
+    }
     var key = new CommittedOffset(topic, partition, 0, "");
     long lowest = Long.MAX_VALUE;
     var sinks = new HashSet<String>();

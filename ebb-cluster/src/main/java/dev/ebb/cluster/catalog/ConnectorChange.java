@@ -35,7 +35,10 @@ public sealed interface ConnectorChange {
   record Restore(Connector connector) implements ConnectorChange {}
 
   /** Ends the preparation of a source's {@code revision}, or adds partitions to it. */
-  record PrepareSource(long revision, SourceAssignment assignment) implements ConnectorChange {}
+  record PrepareSource(long revision, SourceAssignment assignment) implements ConnectorChange {
+    /** Ends the reason of a rejection that lasts until another connector stops. */
+    public static final String CONFLICT = "copies the same Kafka topic";
+  }
 
   /** Ends the preparation of a sink's {@code revision}, and replaces its group's offsets. */
   record PrepareSink(long revision, long timeMs, List<CommittedOffset> offsets)

@@ -53,6 +53,13 @@ final class ConnectorTable {
             .anyMatch(connector -> SinkGroups.belongsToSink(groupId, connector.definition()));
   }
 
+  boolean isPreparingSink(String topic) {
+    return connectors.values().stream()
+        .filter(connector -> connector.state() == State.PREPARING)
+        .map(Connector::definition)
+        .anyMatch(definition -> !definition.isSource() && definition.topic().equals(topic));
+  }
+
   Outcome apply(String clusterId, int featureLevel, String name, ConnectorChange change) {
     Connector connector = connectors.get(name);
     if (change instanceof ConnectorChange.Start start) {
@@ -196,7 +203,7 @@ final class ConnectorTable {
           && other.assignment() != null
           && other.assignment().topicId().equals(assignment.topicId())) {
         return new Outcome.Rejected(
-            "the connector '" + other.getName() + "' copies the same Kafka topic");
+            "the connector '" + other.getName() + "' " + ConnectorChange.PrepareSource.CONFLICT);
       }
     }
     return storeConnector(connector.markPrepared(assignment));

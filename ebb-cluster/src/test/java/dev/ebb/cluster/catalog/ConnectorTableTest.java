@@ -111,6 +111,15 @@ class ConnectorTableTest {
   }
 
   @Test
+  void holdsBackRetentionWhileASinkChoosesItsFirstOffsets() {
+    startSink(true, 1);
+    assertThat(findUnreadOffset()).isZero();
+
+    applyChange("sink", new ConnectorChange.Stop());
+    assertThat(findUnreadOffset()).isEqualTo(Long.MAX_VALUE);
+  }
+
+  @Test
   void holdsBackRetentionAndKeepsTheGroupForAsLongAsTheSinkRuns() {
     startSink(true, 1);
     applyChange(

@@ -2,13 +2,23 @@ package dev.ebb.connectors.common;
 
 import dev.ebb.cluster.control.ConnectorReport.Problem;
 import dev.ebb.cluster.control.ConnectorReport.Severity;
+import java.net.SocketException;
+import java.net.SocketTimeoutException;
+import java.net.UnknownHostException;
+import java.sql.SQLException;
 import java.util.Objects;
 import java.util.concurrent.ExecutionException;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 
-/** A failure that no retry resolves without an operator. */
+/** A failure that names its own severity. */
 public final class ConnectorException extends RuntimeException {
   private static final int MAX_CAUSE_COUNT = 8;
+
+  /** A failed connection, exhausted resources, a lock's or statement's timeout, or a shutdown. */
+  private static final Pattern SQL_OUTAGE_STATE = Pattern.compile("(08|53|57)...|55P03");
 
   private final Severity severity;
 
@@ -24,6 +34,25 @@ public final class ConnectorException extends RuntimeException {
   /** Returns the exception for options that cannot apply. */
   public static ConnectorException createRefusal(String message) {
     return new ConnectorException(Severity.REFUSED, message);
+  }
+
+  /** Returns the exception for an {@link #isOutage outage} in a step that otherwise fails. */
+  public static ConnectorException createOutage(Throwable failure) {
+    return new ConnectorException(Severity.RETRYING, describeFailure(failure));
+  }
+
+  /** Returns whether the other system has not answered, as opposed to refusing a request. */
+  public static boolean isOutage(Throwable failure) {
+    return streamCauses(failure)
+        .anyMatch(
+            cause ->
+                switch (cause) {
+                  case SQLException sql ->
+                      SQL_OUTAGE_STATE.matcher(String.valueOf(sql.getSQLState())).matches();
+                  case RetriableException _ -> !(cause instanceof UnknownTopicOrPartitionException);
+                  case SocketException _, SocketTimeoutException _, UnknownHostException _ -> true;
+                  default -> false;
+                });
   }
 
   /**
@@ -45,11 +74,14 @@ public final class ConnectorException extends RuntimeException {
     }
   }
 
+  private static Stream<Throwable> streamCauses(Throwable failure) {
+    return Stream.iterate(failure, Objects::nonNull, Throwable::getCause).limit(MAX_CAUSE_COUNT);
+  }
+
   /** A client's own message is often only in a cause. */
   private static String describeCauses(Throwable failure) {
     var description = new StringBuilder();
-    Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
-        .limit(MAX_CAUSE_COUNT)
+    streamCauses(failure)
         .filter(cause -> !(cause instanceof ExecutionException))
         .map(
             cause ->

@@ -25,6 +25,9 @@ final class HttpSinkWriter implements SinkWriter {
 
   private static final Duration MAX_RETRY_AFTER = Duration.ofHours(1);
 
+  /** The client shows this successful response only in its exception's message. */
+  private static final String LENGTH_IN_204 = "unexpected content length header with 204 response";
+
   interface RequestFactory {
     HttpRequest createRequest(SinkBatch batch, int index);
   }
@@ -48,20 +51,22 @@ final class HttpSinkWriter implements SinkWriter {
     }
     for (SinkBatch batch : batches) {
       for (int index = 0; index < batch.messages().size(); index++) {
-        checkResponse(sendRequest(requests.createRequest(batch, index)));
+        sendRequest(requests.createRequest(batch, index));
       }
     }
   }
 
   /** A request's own timeout would not cover the response's body. */
-  private HttpResponse<Void> sendRequest(HttpRequest request)
-      throws IOException, InterruptedException {
+  private void sendRequest(HttpRequest request)
+      throws RejectedRecordException, IOException, InterruptedException {
     CompletableFuture<HttpResponse<Void>> response =
         client.sendAsync(request, HttpResponse.BodyHandlers.discarding());
     try {
-      return response.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
+      checkResponse(response.get(timeout.toMillis(), TimeUnit.MILLISECONDS));
     } catch (ExecutionException e) {
-      throw new IOException("cannot reach the endpoint", e);
+      if (!String.valueOf(e.getMessage()).endsWith(LENGTH_IN_204)) {
+        throw new IOException("cannot reach the endpoint", e);
+      }
     } catch (TimeoutException _) {
       response.cancel(true);
       throw new IOException("the endpoint has not answered within " + timeout.toMillis() + " ms");

@@ -33,7 +33,7 @@ import tools.jackson.databind.util.RawValue;
  *
  * @param sqlName qualified and quoted as SQL needs it
  */
-record TargetTable(String sqlName, List<Column> columns) {
+record TargetTable(String sqlName, List<Column> columns, boolean hasDeferrableKey) {
   private static final JsonMapper MAPPER = JsonMapper.shared();
 
   /** A converted part is a type and its path, through arrays, domains and composite types. */
@@ -43,6 +43,8 @@ record TargetTable(String sqlName, List<Column> columns) {
         format_type(atttypid, atttypmod) AS sql_type,
         EXISTS (SELECT FROM pg_constraint
           WHERE conrelid = attrelid AND contype = 'p' AND attnum = ANY (conkey)) AS is_key,
+        EXISTS (SELECT FROM pg_constraint
+          WHERE conrelid = attrelid AND contype = 'p' AND condeferrable) AS is_deferrable,
         (WITH RECURSIVE part (path, type, suffix) AS (
             SELECT '{}'::name[], atttypid, ''
             UNION ALL
@@ -92,8 +94,10 @@ record TargetTable(String sqlName, List<Column> columns) {
       ResultSet rows = describe.executeQuery();
       var columns = new ArrayList<Column>();
       String sqlName = null;
+      boolean hasDeferrableKey = false;
       while (rows.next()) {
         sqlName = rows.getString("sql_table");
+        hasDeferrableKey = rows.getBoolean("is_deferrable");
         var typesByPath = new HashMap<List<String>, String>();
         for (String[] part :
             MAPPER.readValue(rows.getString("converted_parts"), String[][].class)) {
@@ -111,7 +115,7 @@ record TargetTable(String sqlName, List<Column> columns) {
       if (sqlName == null) {
         throw new IOException("the database has no table '" + name + "'");
       }
-      return new TargetTable(sqlName, columns);
+      return new TargetTable(sqlName, columns, hasDeferrableKey);
     }
   }
 
@@ -163,8 +167,12 @@ record TargetTable(String sqlName, List<Column> columns) {
           .formatted(sqlName, record, joinColumns(shape.columns, "t.%1$s = r.%1$s", " AND "));
     }
     String insert =
-        "INSERT INTO %s (%s) SELECT * FROM "
-            .formatted(sqlName, joinColumns(shape.columns, "%s", ", "));
+        "INSERT INTO %s (%s) %s SELECT * FROM "
+            .formatted(
+                sqlName,
+                joinColumns(shape.columns, "%s", ", "),
+                // An identity column that is the key must match the later records.
+                shape.columns.stream().anyMatch(Column::isKey) ? "OVERRIDING SYSTEM VALUE" : "");
     List<Column> keyColumns = listKeyColumns();
     return keyColumns.isEmpty() || !shape.columns.containsAll(keyColumns)
         ? insert + record
@@ -210,7 +218,8 @@ record TargetTable(String sqlName, List<Column> columns) {
 
   /**
    * It updates first, since an insert checks its row for NOT NULL before it finds a conflict. A
-   * conflict remains only if another transaction inserts the same key.
+   * conflict remains only if another transaction inserts the same key. PostgreSQL resolves none of
+   * a deferrable key.
    */
   private String formatUpsert(String record, String insert, List<Column> updated) {
     List<Column> keyColumns = listKeyColumns();
@@ -220,18 +229,18 @@ record TargetTable(String sqlName, List<Column> columns) {
             ? "SELECT FROM %s AS t, ebb_record AS r WHERE %s".formatted(sqlName, match)
             : "UPDATE %s AS t SET %s FROM ebb_record AS r WHERE %s RETURNING 1"
                 .formatted(sqlName, joinColumns(updated, "%1$s = r.%1$s", ", "), match);
+    String resolution =
+        "ON CONFLICT (%s) DO %s"
+            .formatted(
+                joinColumns(keyColumns, "%s", ", "),
+                updated.isEmpty()
+                    ? "NOTHING"
+                    : "UPDATE SET " + joinColumns(updated, "%1$s = EXCLUDED.%1$s", ", "));
     return """
     WITH ebb_record AS (SELECT * FROM %s), ebb_update AS (%s)
-    %s ebb_record WHERE NOT EXISTS (SELECT FROM ebb_update) ON CONFLICT (%s) DO %s
+    %s ebb_record WHERE NOT EXISTS (SELECT FROM ebb_update) %s
     """
-        .formatted(
-            record,
-            update,
-            insert,
-            joinColumns(keyColumns, "%s", ", "),
-            updated.isEmpty()
-                ? "NOTHING"
-                : "UPDATE SET " + joinColumns(updated, "%1$s = EXCLUDED.%1$s", ", "));
+        .formatted(record, update, insert, hasDeferrableKey ? "" : resolution);
   }
 
   private Change createChange(boolean isDeletion, Map<String, String> fields)

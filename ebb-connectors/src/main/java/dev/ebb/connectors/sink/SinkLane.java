@@ -20,6 +20,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
@@ -305,16 +306,23 @@ final class SinkLane {
   }
 
   private void failWrite(Map<SinkPartition, SinkBatch> batches, Throwable failure) {
-    if (failure instanceof RejectedRecordException) {
-      String reason = String.valueOf(failure.getMessage());
+    if (failure instanceof RejectedRecordException rejection) {
       batches.forEach(
-          (partition, batch) -> partition.recordRejection(batch, batches.size() == 1, reason));
+          (partition, batch) -> partition.recordRejection(batch, batches.size() == 1, rejection));
       problem = null;
     } else if (isTransactional) {
       limit.recordFailure();
       replaceWriter(failure);
     } else {
-      recordFailure(failure);
+      // Such a write has one record.
+      SinkPartition partition = batches.keySet().iterator().next();
+      if (!partition.trySkipRecord(/* isRejection= */ false)) {
+        recordFailure(failure);
+        Problem cause = Objects.requireNonNull(problem);
+        problem =
+            new Problem(
+                cause.severity(), "record " + partition.getNextRecordId() + ": " + cause.message());
+      }
     }
   }
 

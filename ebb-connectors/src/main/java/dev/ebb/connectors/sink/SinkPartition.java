@@ -1,12 +1,14 @@
 package dev.ebb.connectors.sink;
 
 import dev.ebb.api.Message;
+import dev.ebb.api.sink.RejectedRecordException;
 import dev.ebb.api.sink.SinkBatch;
 import dev.ebb.cluster.catalog.ConnectorDefinition;
 import dev.ebb.cluster.catalog.SinkCursor;
 import dev.ebb.cluster.control.ConnectorReport.Problem;
 import dev.ebb.cluster.control.ConnectorReport.Severity;
 import dev.ebb.cluster.io.Cancellable;
+import dev.ebb.connectors.common.UnknownFailure;
 import dev.ebb.worker.topic.FetchResult;
 import dev.ebb.worker.topic.TopicService.TopicDescriptor;
 import java.time.Duration;
@@ -150,27 +152,49 @@ final class SinkPartition {
    * Records that the target has rejected a write with {@code batch}, and with others unless {@code
    * isAlone}.
    */
-  void recordRejection(SinkBatch batch, boolean isAlone, String reason) {
+  void recordRejection(SinkBatch batch, boolean isAlone, RejectedRecordException rejection) {
     int count = batch.messages().size();
     suspectEndOffset = batch.endOffset();
     maxRecordCount = Math.max(1, isAlone ? count / 2 : count);
     if (!isAlone || count > 1) {
       return;
     }
-    ConnectorDefinition definition = services.getDefinition();
-    String recordId = index + ":" + recordsOffset;
-    skipsNextRecord =
-        count == 1
-            && (definition.options().allowsLoss()
-                || definition.options().skippedIds().contains(recordId));
-    if (skipsNextRecord) {
-      LOG.warn(
-          "Connector '{}' skips record {}, which its target rejects", definition.name(), recordId);
+    boolean isCertain = !(rejection.getCause() instanceof UnknownFailure);
+    if (count == 1 && trySkipRecord(isCertain)) {
       return;
     }
+    skipsNextRecord = false;
     isRejected = true;
-    problem = Problem.createRejection(definition.target(), topic.name(), recordId, reason);
+    Problem named =
+        Problem.createRejection(
+            services.getDefinition().target(),
+            topic.name(),
+            getNextRecordId(),
+            String.valueOf(rejection.getMessage()));
+    problem = isCertain ? named : new Problem(Severity.RETRYING, named.message());
     waitFor(REJECTION_RETRY_DELAY);
+  }
+
+  /**
+   * Has the next write pass the record that has just failed, if the options allow that. Any failure
+   * but a rejection may be that of all records, so only the record's id does.
+   */
+  boolean trySkipRecord(boolean isRejection) {
+    ConnectorDefinition definition = services.getDefinition();
+    skipsNextRecord =
+        (isRejection && definition.options().allowsLoss())
+            || definition.options().skippedIds().contains(getNextRecordId());
+    if (skipsNextRecord) {
+      LOG.warn(
+          "Connector '{}' skips record {}, which its target rejects",
+          definition.name(),
+          getNextRecordId());
+    }
+    return skipsNextRecord;
+  }
+
+  String getNextRecordId() {
+    return index + ":" + recordsOffset;
   }
 
   /** Returns the lag, or that of the previous call if the partition cannot be read at once. */

@@ -40,11 +40,21 @@ record SinkPreparation(SinkServices services, Supplier<List<Long>> oldestOffsets
   private static final Duration CATALOG_TIMEOUT = Duration.ofSeconds(10);
 
   ConnectorChange prepareSink() throws IOException, InterruptedException {
-    services.sink().prepareTarget();
-    List<CommittedOffset> entries =
-        services.sink() instanceof TransactionalSink sink ? prepareCursors(sink) : prepareCursors();
-    return new ConnectorChange.PrepareSink(
-        services.connector().revision(), services.loop().getWallTimeMs(), entries);
+    try {
+      services.sink().prepareTarget();
+      List<CommittedOffset> entries =
+          services.sink() instanceof TransactionalSink sink
+              ? prepareCursors(sink)
+              : prepareCursors();
+      return new ConnectorChange.PrepareSink(
+          services.connector().revision(), services.loop().getWallTimeMs(), entries);
+    } catch (IOException | RuntimeException e) {
+      // At a first start, a target that does not answer probably has another address.
+      if (ConnectorException.isOutage(e) && !SinkCursor.getOffsets(readCursors()).isEmpty()) {
+        throw ConnectorException.createOutage(e);
+      }
+      throw e;
+    }
   }
 
   /** No writer can acquire a partition during the preparation. */

@@ -136,6 +136,15 @@ class HttpSinkTest {
   }
 
   @Test
+  void deliversARecordWhoseStatus204HasAContentLength() throws Exception {
+    responseHeaders.put("Content-Length", "2");
+
+    writeMessage(openWriter(), MESSAGE);
+
+    assertThat(requests).hasSize(1);
+  }
+
+  @Test
   void givesUpOnAResponseThatNeverEnds() throws Exception {
     properties.put("timeout.ms", "200");
     statusCode = 200;

@@ -5,6 +5,7 @@ import dev.ebb.api.sink.Sink;
 import dev.ebb.api.sink.SinkBatch;
 import dev.ebb.api.sink.SinkWriter;
 import dev.ebb.api.sink.TransactionalSink;
+import dev.ebb.connectors.common.UnknownFailure;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -32,6 +33,12 @@ final class FakeTarget {
   final List<String> values = new ArrayList<>();
   final List<Integer> writeSizes = new ArrayList<>();
   final Set<String> rejectedValues = new HashSet<>();
+
+  /** A write with one of these fails, for a reason that all records may share. */
+  final Set<String> failingValues = new HashSet<>();
+
+  IOException readFailure;
+
   final Set<String> fencedWriterIds = new HashSet<>();
   final SequencedMap<String, TransactionalSink.Position> positions = new LinkedHashMap<>();
 
@@ -109,6 +116,12 @@ final class FakeTarget {
     if (!Collections.disjoint(written, rejectedValues)) {
       throw new RejectedRecordException("too large");
     }
+    if (!Collections.disjoint(written, failingValues)) {
+      if (kind == Kind.NONE) {
+        throw new IOException("status 409");
+      }
+      throw new RejectedRecordException("status 409", new UnknownFailure(new IOException()));
+    }
     history.add(new Snapshot(values.size(), positions.get(CLUSTER_ID)));
     values.addAll(written);
     positions.put(CLUSTER_ID, new TransactionalSink.Position(offsets, true));
@@ -135,6 +148,9 @@ final class FakeTarget {
     @Override
     public SequencedMap<String, Position> readPositions() throws IOException {
       failAtRandom();
+      if (readFailure != null) {
+        throw readFailure;
+      }
       return new LinkedHashMap<>(positions);
     }
 

@@ -2,6 +2,7 @@ package dev.ebb.connectors.sink;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.ebb.api.compat.Revision;
 import dev.ebb.api.sink.TransactionalSink.Position;
@@ -11,8 +12,13 @@ import dev.ebb.cluster.catalog.Connector;
 import dev.ebb.cluster.catalog.ConnectorDefinition;
 import dev.ebb.cluster.catalog.SinkCursor;
 import dev.ebb.cluster.catalog.SinkGroups;
+import dev.ebb.cluster.control.ConnectorReport.Problem;
+import dev.ebb.cluster.control.ConnectorReport.Severity;
 import dev.ebb.cluster.system.NettyEventLoop;
+import dev.ebb.connectors.common.ConnectorException;
 import dev.ebb.connectors.sink.FakeTarget.Kind;
+import java.io.IOException;
+import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
@@ -210,6 +216,21 @@ class SinkPreparationTest {
     addGroup(OWN_GROUP, 10, "@slow");
 
     assertThat(prepareCursor(false, false)).isEqualTo(new SinkCursor(10, "slow", false));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, true, RETRYING", "true, false, FAILED", "false, true, FAILED"})
+  void retriesOnlyAnOutageOfASinkThatHasRun(boolean hasRun, boolean isOutage, Severity expected) {
+    if (hasRun) {
+      addGroup(OWN_GROUP, 10, "");
+    }
+    target.readFailure =
+        new IOException("cannot read", new SQLException("failed", isOutage ? "08001" : "28P01"));
+
+    Throwable failure = catchThrowable(() -> prepareOffset(false, false));
+
+    assertThat(ConnectorException.toProblem(failure, Severity.FAILED))
+        .isEqualTo(new Problem(expected, "cannot read: failed"));
   }
 
   /** The original's offset 100 has become 5100. */
