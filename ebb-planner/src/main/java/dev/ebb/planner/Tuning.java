@@ -20,6 +20,21 @@ public final class Tuning {
   /** The most by which the load of a worker that the model does not explain rises per second. */
   public static final double MAX_RESIDUAL_RISE = 0.06;
 
+  /** A busy worker with this much more load than its tasks explain shares its CPU. */
+  public static final double MIN_FOREIGN_LOAD = 0.2;
+
+  /** A move loads its workers for this long, with a backlog, cold state and new standbys. */
+  public static final double SETTLING_SECONDS = 8;
+
+  /**
+   * The weight of a report from that time in the costs. It is not 0, since moves may go on for as
+   * long as the costs are wrong.
+   */
+  public static final double SETTLING_WEIGHT = 0.3;
+
+  /** The most cores that the backlog of a task raises its work to. More would make it look hot. */
+  public static final double MAX_CATCH_UP_WORK = 0.4;
+
   /** The error of a worker's predicted load. Smaller differences are not acted on. */
   public static final double LOAD_TOLERANCE = 0.05;
 
@@ -65,6 +80,18 @@ public final class Tuning {
    */
   public static final double RAMP_MARGIN = 4;
 
+  /**
+   * A scale-out on a ramp also adds the workers that would be requested within this time. Each step
+   * moves tasks from most workers, and the next must not overtake it.
+   */
+  public static final double RAMP_STEP_SECONDS = 20;
+
+  /** An input has paused if its rate is below this fraction of its recent peak. */
+  public static final double PAUSE_FRACTION = 0.1;
+
+  /** The time for which a paused input keeps its workers. */
+  public static final double MAX_PAUSE_SECONDS = 60;
+
   /** After a ramp, a scale-in keeps a reserve for another one, which halves in this time. */
   public static final double RAMP_HALF_LIFE_SECONDS = 90;
 
@@ -72,10 +99,16 @@ public final class Tuning {
   public static final double MAX_GROWTH = 2.5;
 
   /** The further headroom on a ramp, where workers also copy state and compile. */
-  public static final double RAMP_HEADROOM = 0.1;
+  public static final double RAMP_HEADROOM = 0.05;
 
   /** The time from a worker's start until it carries a full share. */
   public static final double WARM_UP_SECONDS = 20;
+
+  /**
+   * The further time by which a ramp's workers are requested early. Their tasks arrive one by one,
+   * and must have left their sources before those are busy.
+   */
+  public static final double RAMP_LEAD_SECONDS = 10;
 
   /** The part of a period that must have repeated. */
   public static final double PATTERN_MIN_FRACTION = 0.1;
@@ -114,6 +147,9 @@ public final class Tuning {
    */
   public static final double SCALE_IN_MARGIN = 0.25;
 
+  /** The most by which fast seconds of the machines lower the cost per record. More is a change. */
+  public static final double MAX_COST_DIP = 0.15;
+
   /** The further margin of a scale-in, times the fraction of the workers that it releases. */
   public static final double STEP_MARGIN = 0.3;
 
@@ -126,8 +162,14 @@ public final class Tuning {
   /** Fewer workers must have sufficed for this long. */
   public static final double SCALE_IN_SECONDS = 5;
 
+  /** In a small cluster, one worker fewer needs no margin once it has sufficed for this long. */
+  public static final double NARROW_SCALE_IN_SECONDS = 30;
+
   /** The time after which an undone scale-in may be repeated at the same demand. */
   public static final double SCALE_IN_RETRY_SECONDS = 300;
+
+  /** The half-life of the minimum count after an undone scale-in. */
+  public static final double MIN_COUNT_HALF_LIFE_SECONDS = 120;
 
   /** A move must repay its price within this time, since differences between machines pass. */
   public static final double PAYBACK_SECONDS = 30;

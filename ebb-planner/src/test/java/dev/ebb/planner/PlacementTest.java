@@ -211,6 +211,17 @@ class PlacementTest {
     assertThat(run.skipSeconds(15).countLateWindows()).isZero();
   }
 
+  @Test
+  void relievesAWorkerThatStolenTimeKeepsJustBelowSaturation() {
+    var cluster = createSteadyCluster(HEAVY, 8, 50_000);
+    SyntheticWorker worker = cluster.getWorker(3);
+    worker.foreignLoad = 0.95 - worker.getLoad();
+
+    cluster.runAtRate(12, 50_000);
+
+    assertThat(worker.getLoad()).isLessThan(0.85);
+  }
+
   /** The stall's targets are saturated in turn, as by the backlog and cold state of a task. */
   @Test
   void passesNoSaturationOnFromTheTargetsOfMoves() {

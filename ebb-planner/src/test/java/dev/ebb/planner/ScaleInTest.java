@@ -77,10 +77,57 @@ class ScaleInTest {
     int restoredCount = cluster.getPlan().workerCount();
     cluster.workers.values().forEach(worker -> worker.foreignLoad = 0);
 
-    cluster.runProfile(120, second -> 25_000 + 300 * Math.min(second, 100));
+    cluster.runProfile(120, second -> 25_000 + 600 * Math.min(second, 50));
 
     assertThat(restoredCount).isGreaterThan(5);
     assertThat(cluster.runAtRate(90, 25_000).getFinalWorkerCount()).isLessThan(restoredCount);
+  }
+
+  @Test
+  void keepsScalingInWhenOneWorkerIsSaturated() {
+    var cluster = createFixedCluster(20, 25_000);
+    cluster.policy = createPolicy(3, 36);
+    runUntilScaleIn(cluster, 25_000);
+    int reducedCount = cluster.getPlan().workerCount();
+    var counts = new ArrayList<Integer>();
+
+    for (int second = 0; second < 120; second++) {
+      cluster.getWorker(0).foreignLoad = second < 5 ? 1 : 0;
+      cluster.runAtRate(1, 25_000);
+      counts.add(cluster.getPlan().workerCount());
+    }
+
+    assertThat(counts).allMatch(count -> count <= reducedCount);
+    assertThat(counts.getLast()).isLessThanOrEqualTo(5);
+  }
+
+  @Test
+  void releasesWorkersOneByOneAfterAnUndoneScaleIn() {
+    var cluster = createFixedCluster(20, 25_000);
+    cluster.policy = createPolicy(3, 20);
+    runUntilScaleIn(cluster, 25_000);
+    cluster.workers.values().forEach(worker -> worker.foreignLoad = 1);
+    cluster.runAtRate(4, 25_000);
+    cluster.workers.values().forEach(worker -> worker.foreignLoad = 0);
+    assertThat(cluster.getPlan().workerCount()).isEqualTo(20);
+    cluster.runAtRate(120, 25_000);
+
+    assertThat(cluster.getPlan().workerCount()).isLessThan(16);
+    for (int second = 0; second < 400; second++) {
+      int workerCount = cluster.getPlan().workerCount();
+      cluster.runAtRate(1, 25_000);
+      assertThat(cluster.getPlan().workerCount()).isGreaterThanOrEqualTo(workerCount - 2);
+    }
+    assertThat(cluster.getPlan().workerCount()).isLessThanOrEqualTo(5);
+  }
+
+  @Test
+  void keepsTheWorkersThroughAShortPauseOfTheInput() {
+    var cluster = createFixedCluster(7, 60_000);
+    cluster.policy = createPolicy(3, 7);
+
+    assertThat(cluster.runAtRate(50, 0).getFinalWorkerCount()).isEqualTo(7);
+    assertThat(cluster.runAtRate(150, 0).getFinalWorkerCount()).isEqualTo(3);
   }
 
   @Test
@@ -125,6 +172,14 @@ class ScaleInTest {
     cluster.runAtRate(900, 20_000);
 
     assertThat(cluster.workers.keySet()).isEqualTo(expectedNodes);
+  }
+
+  private static void runUntilScaleIn(SyntheticCluster cluster, double rate) {
+    int workerCount = cluster.getPlan().workerCount();
+    for (int second = 0; cluster.getPlan().workerCount() == workerCount; second++) {
+      assertThat(second).isLessThan(60);
+      cluster.runAtRate(1, rate);
+    }
   }
 
   private static void assertNearBestCount(int rate, int settlingSeconds) {

@@ -100,20 +100,27 @@ public final class CostBasedPlanner implements Planner {
     double maxRate = estimate.placement().computeMaxRate();
     Forecast forecast = forecaster.createForecast(leadSeconds).limitRate(maxRate);
     double presentRate = Math.min(forecast.currentRate(), maxRate);
-    estimate = estimator.includeMeasuredWork(estimate, presentRate);
+    if (!forecaster.isCatchingUp()) {
+      estimate = estimator.includeMeasuredWork(estimate, presentRate);
+    }
     boolean hasHotTask = estimate.placement().copyAtRate(presentRate).hasHotTask();
     boolean mayScaleIn =
         demand != null
             && !forecaster.mayStartRising()
+            && !forecaster.isCatchingUp()
             && (hasHotTask || !(demand.isThrottled() || demand.isSaturated()));
     boolean isInformed = demand != null && forecaster.hasEnoughSamples();
 
     Placement present = estimate.placement();
+    if (demand != null && demand.isSaturated() && present.getModel().getRate() < presentRate) {
+      // A saturated worker delays the producers, whose records are still to come.
+      present = present.copyAtRate(presentRate);
+    }
     busySeconds = estimate.computeMedianLoad() > Tuning.MAX_LOAD ? busySeconds + elapsedSeconds : 0;
     boolean isOverloaded =
         demand != null
             && !hasHotTask
-            && (demand.isSaturated() || Math.round(busySeconds) >= Tuning.TRANSIENT_SECONDS);
+            && (demand.backlogRecords() > 0 || Math.round(busySeconds) >= Tuning.TRANSIENT_SECONDS);
     if (forecast.trend() == Forecast.Trend.RISING) {
       // Workers on a ramp also copy state and compile, and are always just short of a scale-out.
       double rampLoad =
@@ -148,7 +155,7 @@ public final class CostBasedPlanner implements Planner {
             .filter(node -> solution.placement().findBin(node) == null)
             .toList(),
         flushInterval,
-        explainer.describeCount(solution, forecast, policy, isInformed),
+        explainer.describeCount(solution, estimate, forecast, policy, isInformed),
         Explainer.createExplanation(
             estimate,
             forecast,

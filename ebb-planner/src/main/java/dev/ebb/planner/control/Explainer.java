@@ -32,10 +32,14 @@ final class Explainer {
 
   /** Returns why the plan has its worker count. */
   String describeCount(
-      Optimizer.Solution solution, Forecast forecast, ScalingPolicy policy, boolean isInformed) {
+      Optimizer.Solution solution,
+      Estimate estimate,
+      Forecast forecast,
+      ScalingPolicy policy,
+      boolean isInformed) {
     int count = solution.workerCount();
     if (solution.scaling() != null) {
-      scalingReason = describeScaling(solution.scaling(), forecast);
+      scalingReason = describeScaling(solution.scaling(), estimate, forecast);
       scaledCount = count;
       return scalingReason;
     }
@@ -121,40 +125,65 @@ final class Explainer {
         limit);
   }
 
-  private static String describeScaling(Candidate scaling, Forecast forecast) {
-    String action =
-        switch (scaling.action()) {
-          case SWAP -> "replacing the slowest worker";
-          case SCALE_IN -> "scaling in to " + formatWorkers(scaling.after().countBins());
-          case UNDO_SCALE_IN ->
-              "a scale-in has overloaded the rest, and returning to "
-                  + formatWorkers(scaling.after().countBins());
-          case AWAIT_BURST ->
-              "a burst of work is due again, and scaling out to "
-                  + formatWorkers(scaling.after().countBins());
-          default -> "scaling out to " + formatWorkers(scaling.after().countBins());
-        };
-    Bin fullest = findFullest(scaling.before());
-    if (fullest.getStorageUse()
-        > Math.max(Tuning.TARGET_STORAGE_USE, scaling.before().predictPeakLoad())) {
-      return "%s takes %s from %d%% to %d%%; the target is %d%%"
-          .formatted(
-              action,
-              describeStorage(fullest, "the fullest worker"),
-              toPercent(fullest.getStorageUse()),
-              toPercent(findFullest(scaling.after()).getStorageUse()),
-              toPercent(Tuning.TARGET_STORAGE_USE));
-    }
+  private static String describeScaling(Candidate scaling, Estimate estimate, Forecast forecast) {
+    String newCount = formatWorkers(scaling.after().countBins());
+    return switch (scaling.action()) {
+      case SWAP -> describeSwap(scaling);
+      case UNDO_SCALE_IN ->
+          "a scale-in has overloaded the rest, with a median load of %d%%; returning to %s"
+              .formatted(toPercent(estimate.computeMedianLoad()), newCount);
+      case AWAIT_BURST -> "a burst of work is due again; scaling out to " + newCount;
+      case SCALE_IN -> describeLoads("scaling in to " + newCount, scaling, estimate, forecast);
+      default -> {
+        String action = "scaling out to " + newCount;
+        yield isCausedByStorage(scaling.before(), estimate)
+            ? describeStorageUse(action, scaling, estimate)
+            : describeLoads(action, scaling, estimate, forecast);
+      }
+    };
+  }
+
+  private static String describeSwap(Candidate swap) {
+    Placement before = swap.before();
+    Bin slowest =
+        before.getBins().stream()
+            .filter(bin -> swap.after().findBin(bin.getMachine().node()) == null)
+            .findFirst()
+            .orElseThrow();
+    return "replacing %s, whose load is %d%%, with a faster worker"
+        .formatted(slowest.getMachine().node(), toPercent(before.predictLoad(slowest)));
+  }
+
+  /** Returns whether some worker's state is over its target, while the CPUs would suffice. */
+  private static boolean isCausedByStorage(Placement before, Estimate estimate) {
+    return findFullest(estimate.placement()).getStorageUse() > Tuning.TARGET_STORAGE_USE
+        && before.predictMeanLoad() < before.getModel().getTargetLoad();
+  }
+
+  private static String describeStorageUse(String action, Candidate scaling, Estimate estimate) {
+    Bin fullest = findFullest(estimate.placement());
+    return "%s takes %s from %d%% to %d%%; the target is %d%%"
+        .formatted(
+            action,
+            describeStorage(fullest, "the fullest worker"),
+            toPercent(fullest.getStorageUse()),
+            toPercent(findFullest(scaling.after()).getStorageUse()),
+            toPercent(Tuning.TARGET_STORAGE_USE));
+  }
+
+  private static String describeLoads(
+      String action, Candidate scaling, Estimate estimate, Forecast forecast) {
     return String.format(
         Locale.ROOT,
-        "at %,.0f records/s (%s)%s, %s takes the highest load from %d%% to %d%%; the target is"
-            + " %d%%",
+        "at %,.0f records/s (%s)%s, %s takes the predicted mean load from %d%% to %d%%; the median"
+            + " worker has %d%% now, and the target is %d%%",
         forecast.sizingRate(),
         forecast.cause(),
         describeExtraWork(scaling.before()),
         action,
-        toPercent(scaling.before().copyAtRate(forecast.sizingRate()).predictPeakLoad()),
-        toPercent(scaling.after().copyAtRate(forecast.sizingRate()).predictPeakLoad()),
+        toPercent(scaling.before().copyAtRate(forecast.sizingRate()).predictMeanLoad()),
+        toPercent(scaling.after().copyAtRate(forecast.sizingRate()).predictMeanLoad()),
+        toPercent(estimate.computeMedianLoad()),
         toPercent(scaling.after().getModel().getTargetLoad()));
   }
 

@@ -5,6 +5,7 @@ import dev.ebb.planner.Numerics;
 import dev.ebb.planner.Tuning;
 import dev.ebb.planner.Usage;
 import dev.ebb.planner.model.Placement;
+import java.util.Collection;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -35,8 +36,11 @@ public record Estimate(
 
   /** Returns whether most workers compile so much that the measured costs will still fall. */
   public boolean isCompiling() {
-    return Numerics.computeMedian(
-            measurements.values().stream().mapToDouble(Measurement::compilerLoad))
+    return isCompiling(measurements.values());
+  }
+
+  static boolean isCompiling(Collection<Measurement> measurements) {
+    return Numerics.computeMedian(measurements.stream().mapToDouble(Measurement::compilerLoad))
         > 2 * Tuning.LOAD_TOLERANCE;
   }
 

@@ -23,6 +23,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -64,14 +65,15 @@ public final class Estimator {
     costs = costEstimator.fitCosts(traffic.listExecutionNanos());
   }
 
-  /** Learns from {@code observations}, which arrived in the last {@code elapsedSeconds}. */
+  /** Learns from {@code arrivals}, which are those of the last {@code elapsedSeconds}. */
   public void addObservations(
-      List<Observation> observations,
+      List<Observation> arrivals,
       double elapsedSeconds,
       ClusterSnapshot snapshot,
       Duration flushInterval,
       Duration latencyLimit) {
-    updateMachines(observations, elapsedSeconds);
+    updateMachines(arrivals, elapsedSeconds);
+    List<Observation> observations = discountMoves(arrivals, snapshot);
     restartSlowMachines();
     speedEstimator.addObservations(observations, observation -> getMachine(observation.node()));
     updateTasks(observations);
@@ -141,6 +143,19 @@ public final class Estimator {
     }
   }
 
+  /** The load of a move ends with it, so it must not pass for a cost of the records. */
+  private List<Observation> discountMoves(
+      List<Observation> observations, ClusterSnapshot snapshot) {
+    Set<NodeId> targets = new HashSet<>(snapshot.migrations().values());
+    return observations.stream()
+        .map(
+            each ->
+                targets.contains(each.node()) || getMachine(each.node()).isSettling()
+                    ? each.scaleWeight(Tuning.SETTLING_WEIGHT)
+                    : each)
+        .toList();
+  }
+
   private void restartSlowMachines() {
     if (!areManyWorkersSaturated()) {
       machines.forEach(
@@ -168,9 +183,7 @@ public final class Estimator {
     }
   }
 
-  /**
-   * A task that lags executes as much as it gets of the CPU, so its arrivals show what it needs.
-   */
+  /** A task that lags executes as much as it gets of the CPU, which is less than it needs. */
   private void updateWork(
       List<Observation> observations, List<Double> executionNanos, double elapsedSeconds) {
     var workNanos = new HashMap<TaskId, Double>();
@@ -185,7 +198,7 @@ public final class Estimator {
           workNanos.put(
               report.task(),
               task.isLagging() && observation.isSaturated() && task.getArrivalRate() > 0
-                  ? task.getArrivalRate() * recordNanos
+                  ? task.computeCatchUpNanos(recordNanos)
                   : observation.getCpuNanos(report) / slowdown / observation.getSeconds());
         }
       }
@@ -249,7 +262,7 @@ public final class Estimator {
     }
     double speed = bin.getMachine().speed();
     costEstimator.addSample(usage, speed, observation.getLoad(), machine.getFitWeight(observation));
-    machine.addLoad(observation, usage);
+    machine.addLoad(observation, usage, costs.computeLoad(usage) / speed);
   }
 
   /** Overloads and moves must not lower the target, which would add workers, and so moves. */
@@ -287,8 +300,11 @@ public final class Estimator {
     double rate = placement.getModel().getRate();
     double admittedRate = sumOverTasks(TaskStatistics::getAdmittedRate);
     boolean isSaturated = isAnyWorkerSaturated();
-    // While the others have room, the backlog of a slow worker calls for moves only.
-    boolean hasRoom = !areManyWorkersSaturated() && placement.predictMeanLoad() < Tuning.MAX_LOAD;
+    // While the others have room, the backlog of a slow worker calls for moves only. That of a move
+    // ends by itself.
+    boolean hasRoom =
+        !areManyWorkers(MachineStatistics::isSaturatedByLoad)
+            && placement.predictMeanLoad() < Tuning.MAX_LOAD;
     if (!isSaturated || hasRoom) {
       return new Demand(rate, admittedRate, 0, 0, isSaturated, isThrottled);
     }
@@ -298,14 +314,17 @@ public final class Estimator {
             .mapToDouble(MachineStatistics::getSaturatedSeconds)
             .max()
             .orElseThrow();
+    // After large batches, the tasks' queues show the growth before the timestamps do.
+    double backlogGrowth =
+        Math.max(
+            queuedRecords / saturatedSeconds,
+            sumOverTasks(task -> task.getOfferedRate() - task.getAdmittedRate()));
     return new Demand(
         rate,
         admittedRate,
         sumOverTasks(TaskStatistics::countWaitingRecords) + queuedRecords,
-        // After large batches, the tasks' queues show the growth before the timestamps do.
-        Math.max(
-            queuedRecords / saturatedSeconds,
-            sumOverTasks(task -> task.getOfferedRate() - task.getAdmittedRate())),
+        // The growth that cold code causes ends before further workers could help.
+        Estimate.isCompiling(measurements.values()) ? 0 : backlogGrowth,
         isSaturated,
         isThrottled);
   }
@@ -313,8 +332,7 @@ public final class Estimator {
   /** Saturated workers are offered at least what they process, unless they are catching up. */
   private double estimateRate() {
     double offeredRate = sumOverTasks(TaskStatistics::getOfferedRate);
-    return isOverloaded()
-            && !Demand.isCatchingUp(offeredRate, sumOverTasks(TaskStatistics::getAdmittedRate))
+    return isOverloaded() && !isCatchingUp()
         ? Math.max(
             offeredRate, traffic.convertToIngress(sumByChain(TaskStatistics::getProcessedRate)))
         : offeredRate;
@@ -401,8 +419,17 @@ public final class Estimator {
 
   /** If few workers are saturated, their machines have changed. If many are, the load has. */
   private boolean areManyWorkersSaturated() {
-    return machines.values().stream().filter(MachineStatistics::isSaturated).count()
-        >= Math.sqrt(machines.size());
+    return areManyWorkers(MachineStatistics::isSaturated);
+  }
+
+  private boolean areManyWorkers(Predicate<MachineStatistics> condition) {
+    return machines.values().stream().filter(condition).count() >= Math.sqrt(machines.size());
+  }
+
+  private boolean isCatchingUp() {
+    return Demand.isCatchingUp(
+        sumOverTasks(TaskStatistics::getOfferedRate),
+        sumOverTasks(TaskStatistics::getAdmittedRate));
   }
 
   private boolean isOverloaded() {

@@ -23,6 +23,8 @@ final class MachineStatistics {
   private @Nullable Observation latest;
   private double residualLoad;
   private double saturatedSeconds;
+  private boolean isSaturatedAfterArrival;
+  private double contendedSeconds;
   private double throttledSeconds;
   private double secondsSinceMove;
   private double secondsSinceArrival = Double.POSITIVE_INFINITY;
@@ -37,6 +39,9 @@ final class MachineStatistics {
             || !observation.hasOnlyRunningTasks();
     latest = observation;
     secondsSinceMove = hasMoves ? 0 : secondsSinceMove + seconds;
+    if (saturatedSeconds == 0) {
+      isSaturatedAfterArrival = secondsSinceArrival < Tuning.SETTLING_SECONDS;
+    }
     saturatedSeconds = observation.isSaturated() ? saturatedSeconds + seconds : 0;
     throttledSeconds = observation.report().throttledBatches() > 0 ? throttledSeconds + seconds : 0;
     double decay = Numerics.computeDecay(seconds, Tuning.HALF_LIFE_SECONDS);
@@ -59,10 +64,23 @@ final class MachineStatistics {
             1,
             Numerics.divideOrZero(
                 factor * typicalNanos, (double) observation.report().busyNanos()));
-    slowdown.addSample(factor, relevance * getWeight(observation));
+    // Unlike the load, the time per record does not include the backlog of arrived tasks.
+    double weight =
+        isSaturated() && observation.isRepresentative()
+            ? observation.getSeconds()
+            : getWeight(observation);
+    slowdown.addSample(factor, relevance * weight);
   }
 
-  void addLoad(Observation observation, Usage usage) {
+  /**
+   * Adds the load of {@code observation}, of which {@code usage} explains {@code explainedLoad}.
+   */
+  void addLoad(Observation observation, Usage usage, double explainedLoad) {
+    boolean isContended =
+        observation.getLoad()
+                > Math.max(Tuning.MAX_TARGET_LOAD, explainedLoad + Tuning.MIN_FOREIGN_LOAD)
+            && secondsSinceArrival >= Tuning.SETTLING_SECONDS;
+    contendedSeconds = isContended ? contendedSeconds + observation.getSeconds() : 0;
     load.addSample(observation.getLoad(), getWeight(observation));
     for (CostTerm term : CostTerm.values()) {
       amounts
@@ -94,12 +112,27 @@ final class MachineStatistics {
    * says nothing about the machine or the tasks, and a further move would only pass it on.
    */
   boolean isAbsorbingArrivals() {
-    return saturatedSeconds > 0 && secondsSinceArrival < Tuning.WARM_UP_SECONDS;
+    return saturatedSeconds > 0 && secondsSinceArrival < Tuning.SETTLING_SECONDS;
   }
 
-  /** Returns whether the worker is saturated for another reason than arrivals. */
+  /** Returns whether tasks are leaving, or have arrived lately. */
+  boolean isSettling() {
+    return secondsSinceMove == 0 || secondsSinceArrival < Tuning.SETTLING_SECONDS;
+  }
+
+  /**
+   * Returns whether the worker is saturated for another reason than arrivals, or is busy with load
+   * that is not its own, such as stolen time. Outputs are then late before its queues grow.
+   */
   boolean isSlow() {
-    return isSaturated() && !isAbsorbingArrivals();
+    return isSaturated()
+        ? !isAbsorbingArrivals()
+        : Math.round(contendedSeconds) >= Tuning.TRANSIENT_SECONDS;
+  }
+
+  /** Returns whether the worker is saturated, and that neither began nor ends with arrivals. */
+  boolean isSaturatedByLoad() {
+    return isSaturated() && !(isSaturatedAfterArrival && isAbsorbingArrivals());
   }
 
   double getSecondsSinceMove() {
@@ -125,17 +158,18 @@ final class MachineStatistics {
   /**
    * The residual is that of the present costs and speed, so their changes cancel out. A stall of a
    * few seconds leaves nearly all load unexplained, so it rises slowly: otherwise the worker would
-   * lose all its tasks.
+   * lose all its tasks. The load of a worker that keeps up has no such error.
    */
   void updateResidual(CostModel costs, double elapsedSeconds) {
     double explainedNanos =
         amounts.entrySet().stream()
             .mapToDouble(entry -> entry.getValue().computeMean(0) * costs.getNanos(entry.getKey()))
             .sum();
+    double maxRise = Tuning.MAX_RESIDUAL_RISE * (saturatedSeconds > 0 ? 1 : Tuning.MAX_GROWTH);
     residualLoad =
         Math.min(
             load.computeMean(0) - explainedNanos / Numerics.NANOS_PER_SECOND / getSpeed(),
-            residualLoad + Tuning.MAX_RESIDUAL_RISE * elapsedSeconds);
+            residualLoad + maxRise * elapsedSeconds);
   }
 
   private double getSpeed() {

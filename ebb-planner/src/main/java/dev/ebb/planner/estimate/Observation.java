@@ -22,11 +22,16 @@ public record Observation(
         raw.getSeconds() < Tuning.TRANSIENT_SECONDS
             && report.tasks().stream()
                 .noneMatch(task -> task.phase() == TaskReport.Phase.RECOVERING);
+    double passingLoad = raw.getCompilerLoad() + raw.toLoad(report.cpuTime().backgroundNanos());
     double weight =
         isRepresentative && !report.tasks().isEmpty()
-            ? raw.getSeconds() * Numerics.computeDecay(raw.getCompilerLoad(), Tuning.LOAD_TOLERANCE)
+            ? raw.getSeconds() * Numerics.computeDecay(passingLoad, Tuning.LOAD_TOLERANCE)
             : 0;
     return new Observation(node, arrivalNanos, report, isRepresentative, weight);
+  }
+
+  Observation scaleWeight(double factor) {
+    return new Observation(node, arrivalNanos, report, isRepresentative, factor * weight);
   }
 
   double getSeconds() {

@@ -32,7 +32,11 @@ final class SpeedEstimator {
   /** {@code nanos} is the time per record, divided by the task's relative cost so far. */
   private record Sample(Observation observation, TaskId task, long recordCount, double nanos) {}
 
-  private final Map<TaskId, DecayingMean> costs = new HashMap<>();
+  /**
+   * As logarithms, since a mean of ratios exceeds their median. All costs of a chain would grow
+   * without bound, and its tasks would no longer show the speeds of their machines.
+   */
+  private final Map<TaskId, DecayingMean> logCosts = new HashMap<>();
 
   private final Map<Integer, DecayingMean> meanLogNanos = new HashMap<>();
   private final Map<NodeId, Double> latestSlowdowns = new HashMap<>();
@@ -44,8 +48,8 @@ final class SpeedEstimator {
 
   /** Returns the time that a record of {@code task} takes, relative to its chain's median task. */
   private double getCost(TaskId task) {
-    DecayingMean cost = costs.get(task);
-    return cost == null ? 1 : cost.computeMean(1);
+    DecayingMean logCost = logCosts.get(task);
+    return logCost == null ? 1 : StrictMath.exp(logCost.computeMean(0));
   }
 
   /** Learns the tasks' costs and the machines' speeds from one round of {@code observations}. */
@@ -131,10 +135,11 @@ final class SpeedEstimator {
     double decay =
         Numerics.computeDecay(observation.getSeconds(), 2 * Tuning.TASK_HALF_LIFE_SECONDS);
     for (Ratio ratio : ratios) {
-      DecayingMean cost = costs.computeIfAbsent(ratio.task, _ -> new DecayingMean(PRIOR_WEIGHT));
-      double value = cost.computeMean(1) * ratio.value / slowdown;
-      cost.decayWeights(decay);
-      cost.addSample(value, observation.weight());
+      DecayingMean logCost =
+          logCosts.computeIfAbsent(ratio.task, _ -> new DecayingMean(PRIOR_WEIGHT));
+      double value = logCost.computeMean(0) + StrictMath.log(ratio.value / slowdown);
+      logCost.decayWeights(decay);
+      logCost.addSample(value, observation.weight());
     }
   }
 }

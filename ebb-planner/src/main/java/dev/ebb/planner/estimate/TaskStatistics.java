@@ -143,11 +143,21 @@ final class TaskStatistics {
     return workNanos.computeMean(0);
   }
 
-  /** Records whether the queue, at {@code recordNanos} a record, takes the task over a second. */
+  /** Returns the work per second that keeps up with the arrivals, and soon clears the backlog. */
+  double computeCatchUpNanos(double recordNanos) {
+    double arrivalNanos = arrivalRate * recordNanos;
+    double backlogNanos = (countQueuedRecords() + countWaitingRecords()) * recordNanos;
+    return Math.min(
+        arrivalNanos + backlogNanos / Tuning.WARM_UP_SECONDS,
+        Math.max(arrivalNanos, Tuning.MAX_CATCH_UP_WORK * Numerics.NANOS_PER_SECOND));
+  }
+
+  /** Records whether the backlog, at {@code recordNanos} a record, takes the task over a second. */
   void updateQueueDelay(double recordNanos, double elapsedSeconds) {
     double minNanos = Tuning.LOAD_TOLERANCE * Numerics.NANOS_PER_SECOND;
     boolean isQueueLong =
-        countQueuedRecords() * recordNanos > Math.max(minNanos, computeExecutionNanos());
+        (countQueuedRecords() + countWaitingRecords()) * recordNanos
+            > Math.max(minNanos, computeExecutionNanos());
     secondsSinceLongQueue = isQueueLong ? 0 : secondsSinceLongQueue + elapsedSeconds;
   }
 

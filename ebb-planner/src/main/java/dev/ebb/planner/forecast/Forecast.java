@@ -5,7 +5,9 @@ package dev.ebb.planner.forecast;
  *
  * @param placementRate the rate by the time that a move would have ended
  * @param sizingRate the highest rate before a worker that is requested later could help
- * @param keptRate the rate, at least {@code sizingRate}, for which a scale-in must leave workers
+ * @param stepRate the rate, at least {@code sizingRate}, for which a scale-out on a ramp adds
+ *     workers, so that the next one is not due soon
+ * @param keptRate the rate, at least {@code stepRate}, for which a scale-in must leave workers
  * @param trend what has been happening to the demand
  * @param cause why {@code sizingRate} is what it is, for operators
  */
@@ -13,6 +15,7 @@ public record Forecast(
     double currentRate,
     double placementRate,
     double sizingRate,
+    double stepRate,
     double keptRate,
     Trend trend,
     String cause) {
@@ -22,9 +25,7 @@ public record Forecast(
     /** It may include noise. */
     LEVEL,
     /** A ramp or a pattern puts it clearly above the present rate. */
-    RISING,
-    /** A backlog is shrinking, so the workers process more than producers create. */
-    CATCHING_UP
+    RISING
   }
 
   /** Returns this forecast for a pipeline that cannot exceed {@code maxRate}. */
@@ -33,6 +34,7 @@ public record Forecast(
         currentRate,
         Math.min(placementRate, maxRate),
         Math.min(sizingRate, maxRate),
+        Math.min(stepRate, maxRate),
         Math.min(keptRate, maxRate),
         trend,
         sizingRate <= maxRate ? cause : "the limit of the busiest task");

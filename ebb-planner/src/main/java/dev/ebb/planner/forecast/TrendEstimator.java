@@ -95,6 +95,7 @@ final class TrendEstimator {
     }
     double excess = slopes.getMin() - knownSlope;
     return excess > noise * getLatestRate()
+            && slopes.getSum() > Tuning.LOAD_TOLERANCE * getLatestRate()
             && slopes.getAverage() - knownSlope
                 > Tuning.TREND_SIGNIFICANCE / 2 * noise * getLatestRate()
         ? Math.min(slopes.getAverage(), 2 * slopes.getMin())
@@ -130,7 +131,8 @@ final class TrendEstimator {
     boolean isReliable = !isDistorted() || 2 * blockSize > Tuning.TREND_BLOCK_SIZES.getLast();
     // The end of a ramp within the middle block leaves a small second rise, which will not go on.
     boolean hasEnded = Tuning.RAMP_END_FACTOR * minSlope < firstRise / seconds;
-    if (isReliable && !hasEnded && minSlope > slope + error) {
+    boolean isLarge = 2 * seconds * minSlope > Tuning.LOAD_TOLERANCE * middle.rate();
+    if (isReliable && isLarge && !hasEnded && minSlope > slope + error) {
       return minSlope;
     }
     if (maxSlope >= slope - error) {
@@ -148,7 +150,7 @@ final class TrendEstimator {
   }
 
   /** Returns the median relative distance of a sample from the mean of its neighbors. */
-  private double estimateNoise() {
+  double estimateNoise() {
     return Numerics.computeMedian(
         IntStream.range(1, samples.size() - 1)
             .mapToDouble(

@@ -15,6 +15,9 @@ final class CountController {
   /** The time for which fewer workers would have sufficed. */
   private double surplusSeconds;
 
+  /** The same for one worker fewer without a margin, less the time for which it would not. */
+  private double narrowSurplusSeconds;
+
   /**
    * Returns the change of {@code workerCount} that is due in this round, if any.
    *
@@ -37,8 +40,10 @@ final class CountController {
                         sized))
             .or(() -> selectGrowth(problem, workerCount, sized, intended))
             .or(() -> selectScaleIn(problem, workerCount, located));
+    scaling.filter(each -> each.action() == Action.SCALE_IN).ifPresent(scaleInGuard::recordScaleIn);
     if (scaling.isPresent()) {
       surplusSeconds = 0;
+      narrowSurplusSeconds = 0;
     }
     return scaling;
   }
@@ -58,16 +63,21 @@ final class CountController {
   private Optional<Candidate> selectGrowth(
       Optimizer.Problem problem, int workerCount, Placement sized, Placement intended) {
     var candidates = new ArrayList<Candidate>();
-    boolean isPassing =
-        problem.forecast().trend() == Forecast.Trend.CATCHING_UP || problem.bursts().isInProgress();
-    if (workerCount < problem.maxCount() && !isPassing) {
+    if (workerCount < problem.maxCount() && !problem.bursts().isInProgress()) {
       // A further worker costs 1, and saves at most the present risk.
       if (Objective.sumAvoidableRisks(intended.copyWithModel(sized.getModel())) > 1) {
         Candidate scaleOut = searchCount(Action.SCALE_OUT, sized, workerCount, problem.maxCount());
         // The forecast has already separated a rise from noise, and waiting would use up its lead.
         if (problem.forecast().trend() == Forecast.Trend.RISING
             && scaleOut.after().countBins() > workerCount) {
-          return Optional.of(scaleOut);
+          Placement later = sized.copyAtRate(problem.forecast().stepRate());
+          int minCount = scaleOut.after().countBins();
+          Placement after =
+              Candidates.searchCount(
+                  later, Candidates.packWorkers(later, minCount), problem.maxCount());
+          return Optional.of(
+              new Candidate(
+                  Action.SCALE_OUT, scaleOut.before(), after.copyWithModel(sized.getModel())));
         }
         candidates.add(scaleOut);
       }
@@ -82,7 +92,7 @@ final class CountController {
   /** Each step is based on measurements from after the moves of the previous one. */
   private Optional<Candidate> selectScaleIn(
       Optimizer.Problem problem, int workerCount, Placement located) {
-    Placement sized = located.copyAtRate(problem.forecast().keptRate());
+    Placement sized = located.copyAtRate(scaleInGuard.computeKeptRate(problem));
     BurstForecaster.Outlook bursts = problem.bursts();
     int minCount =
         Math.max(
@@ -97,19 +107,47 @@ final class CountController {
     int fewestCount = searchScaleIn(sized, workerCount, limitCount, 0).after().countBins();
     surplusSeconds = fewestCount < workerCount ? surplusSeconds + problem.elapsedSeconds() : 0;
     if (surplusSeconds < Tuning.SCALE_IN_SECONDS) {
-      return Optional.empty();
+      return selectNarrowScaleIn(problem, workerCount, sized);
     }
     // The model's error grows with the part of the work that moves. One worker may always go.
     double margin = Tuning.STEP_MARGIN * (workerCount - fewestCount) / workerCount;
     Candidate scaleIn = searchScaleIn(sized, workerCount, fewestCount, margin);
-    if (scaleIn.after().countBins() == workerCount) {
+    if (!isSafe(scaleIn, sized)) {
       scaleIn = searchScaleIn(sized, workerCount, workerCount - 1, 0);
     }
-    if (scaleIn.after().countBins() == workerCount) {
+    return isSafe(scaleIn, sized)
+        ? Optional.of(scaleIn)
+        : selectNarrowScaleIn(problem, workerCount, sized);
+  }
+
+  /** Returns whether {@code scaleIn} releases a worker, and makes none too busy for any machine. */
+  private static boolean isSafe(Candidate scaleIn, Placement sized) {
+    return scaleIn.after().countBins() < scaleIn.before().countBins()
+        && scaleIn.after().copyWithModel(sized.getModel()).predictPeakLoad()
+            <= Math.max(
+                Tuning.MAX_TARGET_LOAD, sized.predictPeakLoad() + Tuning.LOAD_TOLERANCE / 2);
+  }
+
+  /**
+   * In a small cluster, the margin can cost a fifth more workers, so a long measurement replaces
+   * it. At the lowest target it stays, since the workers may hold less than that.
+   */
+  private Optional<Candidate> selectNarrowScaleIn(
+      Optimizer.Problem problem, int workerCount, Placement sized) {
+    if (workerCount > Tuning.MIN_PRICED_WORKERS
+        || sized.getModel().getTargetLoad() < Tuning.MIN_TARGET_LOAD + Tuning.LOAD_TOLERANCE) {
       return Optional.empty();
     }
-    scaleInGuard.recordScaleIn(scaleIn);
-    return Optional.of(scaleIn);
+    Candidate scaleIn = searchCount(Action.SCALE_IN, sized, workerCount, workerCount - 1);
+    boolean isSurplus =
+        scaleIn.after().countBins() < workerCount
+            && scaleIn.after().predictPeakLoad()
+                < sized.getModel().getTargetLoad() + Tuning.LOAD_TOLERANCE / 2;
+    narrowSurplusSeconds =
+        Math.max(0, narrowSurplusSeconds + (isSurplus ? 1 : -1) * problem.elapsedSeconds());
+    return narrowSurplusSeconds < Tuning.NARROW_SCALE_IN_SECONDS
+        ? Optional.empty()
+        : Optional.of(scaleIn);
   }
 
   private static Candidate searchScaleIn(

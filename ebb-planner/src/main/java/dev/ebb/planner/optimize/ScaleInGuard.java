@@ -12,16 +12,24 @@ final class ScaleInGuard {
   /** The count before the latest scale-in, or 0 once that scale-in has been undone. */
   private int countBefore;
 
+  private int countAfter;
   private double secondsSinceRelease;
 
-  /** The count that {@link #failedWork} needs, until {@link #remainingSeconds} have passed. */
-  private int neededCount;
+  /** The count that {@link #failedWork} needs. It decays, so that the workers go one by one. */
+  private double neededCount;
+
+  /** The count at which that decay halts until a retry is due. */
+  private int haltingCount;
 
   private double failedWork;
-  private double remainingSeconds;
+  private double secondsSinceUndo;
+
+  /** The recent mean of the work per record. */
+  private double usualRecordWork;
 
   void recordScaleIn(Candidate scaleIn) {
     countBefore = scaleIn.before().countBins();
+    countAfter = scaleIn.after().countBins();
     secondsSinceRelease = 0;
   }
 
@@ -31,10 +39,19 @@ final class ScaleInGuard {
     if (runningCount == problem.snapshot().listActiveWorkers().size()) {
       secondsSinceRelease += problem.elapsedSeconds();
     }
-    remainingSeconds -= problem.elapsedSeconds();
-    if (!problem.isOverloaded() && remainingSeconds > 0) {
+    decayNeededCount(problem.elapsedSeconds());
+    double recordWork = computeRecordWork(problem);
+    usualRecordWork =
+        Math.min(
+            Numerics.interpolate(
+                recordWork,
+                usualRecordWork,
+                Numerics.computeDecay(problem.elapsedSeconds(), Tuning.WARM_UP_SECONDS)),
+            (1 + Tuning.MAX_COST_DIP) * recordWork);
+    if (!problem.isOverloaded()) {
       // Workers that keep up with more work each show that the overload had another cause.
-      failedWork = Math.max(failedWork, computeWork(problem) * neededCount / runningCount);
+      double provenWork = (1 - 2 * Tuning.LOAD_TOLERANCE) * computeWork(problem);
+      failedWork = Math.max(failedWork, provenWork * neededCount / runningCount);
     }
     if (!problem.isOverloaded()
         || problem.bursts().isInProgress()
@@ -44,19 +61,44 @@ final class ScaleInGuard {
     }
     neededCount = countBefore;
     failedWork = computeWork(problem);
-    remainingSeconds = Tuning.SCALE_IN_RETRY_SECONDS;
+    secondsSinceUndo = 0;
+    // The step has not shown that one worker more than it left would have sufficed.
+    haltingCount = Math.min(countBefore, countAfter + 2);
+    int restoredCount = countBefore;
     countBefore = 0;
-    return neededCount;
+    return restoredCount;
   }
 
   /** Returns the fewest workers that a scale-in may leave. It falls with the demand. */
   int computeMinCount(Optimizer.Problem problem) {
     double fraction = Math.min(1, Numerics.divideOrZero(computeWork(problem), failedWork));
-    return remainingSeconds > 0 ? (int) Math.ceil(neededCount * fraction) : 0;
+    return (int) Math.ceil(neededCount * fraction);
+  }
+
+  /** Returns the rate to keep workers for. Records that were cheap for seconds will not stay so. */
+  double computeKeptRate(Optimizer.Problem problem) {
+    return problem.forecast().keptRate()
+        * Math.max(1, Numerics.divideOrZero(usualRecordWork, computeRecordWork(problem)));
+  }
+
+  private void decayNeededCount(double elapsedSeconds) {
+    secondsSinceUndo += elapsedSeconds;
+    neededCount =
+        Math.max(
+            neededCount * Numerics.computeDecay(elapsedSeconds, Tuning.MIN_COUNT_HALF_LIFE_SECONDS),
+            secondsSinceUndo < Tuning.SCALE_IN_RETRY_SECONDS ? haltingCount : 0);
   }
 
   private static double computeWork(Optimizer.Problem problem) {
-    LoadModel model = problem.present().getModel().withRate(problem.forecast().currentRate());
+    return sumWork(
+        problem, problem.present().getModel().withRate(problem.forecast().currentRate()));
+  }
+
+  private static double computeRecordWork(Optimizer.Problem problem) {
+    return sumWork(problem, problem.present().getModel().toUnitRate());
+  }
+
+  private static double sumWork(Optimizer.Problem problem, LoadModel model) {
     return problem.present().getTasks().stream().mapToDouble(model::computeRecordWork).sum();
   }
 }

@@ -8,6 +8,7 @@ import dev.ebb.planner.estimate.Demand;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.function.IntFunction;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -23,6 +24,13 @@ class ForecasterTest {
   @ValueSource(doubles = {0.01, 0.1})
   void takesNoiseForNoRamp(double noise) {
     assertThat(listForecasts(3_600, noise, _ -> 1_000))
+        .filteredOn(ForecasterTest::isRamp)
+        .isEmpty();
+  }
+
+  @Test
+  void takesASmallRegularRiseForNoRamp() {
+    assertThat(listForecasts(90, 0, second -> 1_000 + 5 * Math.clamp(second - 60, 0, 6)))
         .filteredOn(ForecasterTest::isRamp)
         .isEmpty();
   }
@@ -98,8 +106,64 @@ class ForecasterTest {
       forecasts.add(forecaster.createForecast(LEAD_SECONDS));
     }
 
-    assertThat(forecasts.getLast().keptRate())
-        .isGreaterThanOrEqualTo(forecasts.get(39).sizingRate());
+    assertThat(forecasts.getLast().sizingRate()).isGreaterThan(forecasts.get(39).sizingRate());
+    assertThat(forecasts.getLast().keptRate()).isGreaterThan(2 * forecasts.getLast().sizingRate());
+  }
+
+  /** The producers are blocked for 6 s, and then create the missing records within 12 s. */
+  @Test
+  void keepsTheTrendThroughAStallAndItsCatchUp() {
+    List<Forecast> forecasts =
+        listForecasts(
+            100,
+            second -> {
+              boolean isStalled = second >= 60 && second < 66;
+              boolean isCatchingUp = second >= 66 && second < 78;
+              double rate = (1_000 + 10.0 * second) * (isStalled ? 0.4 : isCatchingUp ? 1.22 : 1);
+              return new Demand(rate, rate, 0, 0, second >= 62 && second < 78, false);
+            });
+
+    for (int second = 60; second < forecasts.size(); second++) {
+      assertThat(forecasts.get(second).currentRate())
+          .isCloseTo(1_000 + 10.0 * second, withinPercentage(5));
+      assertThat(forecasts.get(second).trend()).isEqualTo(Forecast.Trend.RISING);
+    }
+  }
+
+  /** Each added worker raises the rate of an unthrottled producer. */
+  @Test
+  void takesABulkLoadForNoRamp() {
+    List<Forecast> forecasts =
+        listForecasts(
+            120,
+            second -> {
+              double rate = 1_000 + 50.0 * second;
+              return new Demand(rate, rate, 2 * rate, 0, true, true);
+            });
+
+    assertThat(forecasts).noneMatch(forecast -> forecast.trend() == Forecast.Trend.RISING);
+  }
+
+  @Test
+  void takesTheStartOfAProducerForNoRamp() {
+    assertThat(listForecasts(90, 0.01, second -> Math.clamp(1_000L * (second - 20), 0, 7_000)))
+        .filteredOn(ForecasterTest::isRamp)
+        .isEmpty();
+  }
+
+  /** From second 60 on, the admitted records fall behind by half a second every second. */
+  @Test
+  void extrapolatesARampFromTheCreationOfLateRecords() {
+    List<Forecast> forecasts =
+        listForecasts(
+            100,
+            second -> {
+              double lagSeconds = Math.max(0, second - 60) / 2.0;
+              double rate = 1_000 + 50 * (second - lagSeconds);
+              return new Demand(rate, rate / 2, lagSeconds * rate, 0, lagSeconds > 0, false);
+            });
+
+    assertThat(forecasts.getLast().currentRate()).isCloseTo(5_950, withinPercentage(10));
   }
 
   @Test
@@ -121,12 +185,19 @@ class ForecasterTest {
   }
 
   private List<Forecast> listForecasts(int seconds, double noise, IntToDoubleFunction rate) {
+    return listForecasts(
+        seconds,
+        second -> {
+          double sample = rate.applyAsDouble(second) * (1 + noise * random.nextGaussian());
+          return new Demand(sample, sample, 0, 0, false, false);
+        });
+  }
+
+  private static List<Forecast> listForecasts(int seconds, IntFunction<Demand> demand) {
     var forecaster = new Forecaster();
     var forecasts = new ArrayList<Forecast>();
     for (int second = 0; second < seconds; second++) {
-      double sample = rate.applyAsDouble(second) * (1 + noise * random.nextGaussian());
-      forecaster.addSample(
-          second, new Demand(sample, sample, 0, 0, false, false), RateHistory.EMPTY);
+      forecaster.addSample(second, demand.apply(second), RateHistory.EMPTY);
       forecasts.add(forecaster.createForecast(LEAD_SECONDS));
     }
     return forecasts;
