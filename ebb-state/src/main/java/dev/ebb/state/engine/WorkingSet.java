@@ -11,6 +11,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
@@ -129,6 +130,10 @@ final class WorkingSet {
     return part != null;
   }
 
+  boolean hasCopy(Bytes key) {
+    return copiesByKey.containsKey(key);
+  }
+
   /** Records that {@code key} is hot, and returns whether it needs no further copy. */
   boolean markHot(Bytes key) {
     Copy copy = copiesByKey.get(key);
@@ -175,17 +180,24 @@ final class WorkingSet {
             });
   }
 
-  /** Starts a pass of {@link #markHot} calls, and selects the parts that are mostly garbage. */
-  void startMarking(Predicate<String> isSparseBundle) {
+  /**
+   * Starts a pass of {@link #markHot} calls, and selects the parts that are mostly garbage.
+   *
+   * @param needsRelocation is asked once for each old part
+   */
+  void startMarking(Predicate<ObjectRange> needsRelocation) {
     passCount++;
+    var parts = new LinkedHashSet<Part>();
     for (Copy copy : copiesByKey.values()) {
-      Part part = copy.part;
       copy.isHot = false;
+      parts.add(copy.part);
+    }
+    for (Part part : parts) {
       part.isObsolete =
           part.range != null
               && (MAX_ENTRIES_PER_CURRENT_ENTRY * part.currentCount < part.entryCount
                   || (passCount - part.creationPass > MAX_PASSES_IN_SPARSE_BUNDLE
-                      && isSparseBundle.test(part.range.name())));
+                      && needsRelocation.test(part.range)));
     }
   }
 

@@ -39,9 +39,11 @@ final class WorkingSetWriter {
   private final HotEntries hotEntries;
   private final RunSet runSet;
   private final WorkingSet workingSet;
+  private final RelocationBudget relocations;
   private final Encoder candidateKeys = new Encoder();
   private List<ObjectRange> ranges = List.of();
   private long unbundledBytes;
+  private long totalAddedBytes;
   private long scanDueNanos;
   private @Nullable Scan scan;
   private boolean isClosed;
@@ -52,6 +54,8 @@ final class WorkingSetWriter {
     this.hotEntries = hotEntries;
     this.runSet = runSet;
     this.workingSet = workingSet;
+    relocations =
+        new RelocationBudget(services.loop(), services.getLargeRunBytes(), /* writtenBytes= */ 0);
     scanDueNanos = services.loop().getNanoTime() + SCAN_INTERVAL.toNanos();
   }
 
@@ -91,7 +95,9 @@ final class WorkingSetWriter {
     }
     candidateKeys.clear();
     if (scan == null && services.loop().getNanoTime() - scanDueNanos >= 0) {
-      workingSet.startMarking(isSparseBundle);
+      relocations.refillBytes(totalAddedBytes);
+      workingSet.startMarking(
+          part -> isSparseBundle.test(part.name()) && relocations.tryConsume(part.length()));
       startScan(/* addsEntries= */ true, SCAN_TIMEOUT);
     }
   }
@@ -130,7 +136,10 @@ final class WorkingSetWriter {
       return 0;
     }
     EntryCursor entry = hotEntries.findUnchangedEntry(key);
-    return entry == null ? 0 : workingSet.addEntry(entry);
+    boolean isNew = !workingSet.hasCopy(key);
+    int addedBytes = entry == null ? 0 : workingSet.addEntry(entry);
+    totalAddedBytes += isNew ? addedBytes : 0;
+    return addedBytes;
   }
 
   private void startScan(boolean addsEntries, Duration timeout) {

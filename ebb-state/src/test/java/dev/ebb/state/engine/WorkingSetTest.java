@@ -108,6 +108,28 @@ final class WorkingSetTest {
   }
 
   @Test
+  void largeWorkingSetLeavesSparseBundlesGradually() {
+    int keyCount = 4 * KEY_COUNT;
+    owner.putRange(0, keyCount, VALUE_BYTES);
+    // New entries add to the budget, so the set must be complete.
+    for (int round = 0; round < 14; round++) {
+      readAndCheckpoint(owner, 0, keyCount);
+    }
+    List<ObjectRange> oldParts = parts.subList(1, parts.size());
+    assertThat(oldParts).hasSizeGreaterThan(10);
+    oldParts.forEach(part -> sparseBundles.add(part.name()));
+
+    int remainingBytes = oldParts.stream().mapToInt(ObjectRange::length).sum();
+    for (int round = 0; round < 40 && remainingBytes > 0; round++) {
+      readAndCheckpoint(owner, 0, keyCount);
+      int byteCount = oldParts.stream().filter(parts::contains).mapToInt(ObjectRange::length).sum();
+      assertThat(remainingBytes - byteCount).isLessThan(512 << 10);
+      remainingBytes = byteCount;
+    }
+    assertThat(remainingBytes).isZero();
+  }
+
+  @Test
   void nextCheckpointIncludesNewlyReadEntries() {
     for (int pass = 0; pass < 3; pass++) {
       owner.assertRange(HOT_KEY_COUNT, 2 * HOT_KEY_COUNT, VALUE_BYTES);
@@ -346,14 +368,18 @@ final class WorkingSetTest {
   /** Ends with a save, so that the next one is not due for a while. */
   private void keepReading(StoreClient client, int firstId) {
     for (int round = 0; round < 4; round++) {
-      cluster.simulation.runFor(Duration.ofSeconds(30));
-      for (int pass = 0; pass < 3; pass++) {
-        client.assertRange(firstId, firstId + HOT_KEY_COUNT, VALUE_BYTES);
-      }
-      client.store.prepareCheckpoints(sparseBundles::contains);
-      cluster.simulation.runFor(Duration.ofSeconds(2));
-      commitCheckpoint(client);
+      readAndCheckpoint(client, firstId, firstId + HOT_KEY_COUNT);
     }
+  }
+
+  private void readAndCheckpoint(StoreClient client, int startId, int endId) {
+    cluster.simulation.runFor(Duration.ofSeconds(30));
+    for (int pass = 0; pass < 3; pass++) {
+      client.assertRange(startId, endId, VALUE_BYTES);
+    }
+    client.store.prepareCheckpoints(sparseBundles::contains);
+    cluster.simulation.runFor(Duration.ofSeconds(2));
+    commitCheckpoint(client);
   }
 
   private StoreClient recoverOnNewNode() {
