@@ -99,19 +99,43 @@ class HandoverTest {
   @Test
   void freezesOnlyOnceTheTargetHasTheIndexesOfTheLatestCheckpoint() {
     startCluster(/* shardCount= */ 1);
-    waitForMessage(
-        sent ->
-            hasType(sent, "Uploaded") && sent.sourceHost().equals(source.getMachine().getHost()));
-    // Neither the source nor the object store can serve the indexes for the next 4 s.
-    source.getMachine().getDisk("state").corruptFiles(1_000, simulation.getRandom());
-    simulation.getObjectStore().setAvailable(false);
-    cluster
-        .getLoop()
-        .schedule(Duration.ofSeconds(4), () -> simulation.getObjectStore().setAvailable(true));
+    delayNextIndexes();
 
     drainSource();
 
-    assertThat(cluster.findStatus().orElseThrow().migrations().maxPauseMs()).isLessThan(1_000);
+    assertThat(getMaxPauseMs()).isLessThan(1_000);
+  }
+
+  /** The logs of four workers do not need the coordinator as a replica. */
+  @Test
+  void freezesNoTaskWhileTheLeaderIsSilent() {
+    startCluster(/* shardCount= */ 1, /* workerCount= */ 4);
+    delayNextIndexes();
+    cluster.submit(new OperatorRequest.Drain(source.getId(), false));
+    waitForMessage(sent -> hasType(sent, "Offer"));
+
+    cluster.getLeader().getMachine().pause();
+    simulation.runFor(Duration.ofSeconds(15));
+
+    assertThat(transmissions).noneMatch(sent -> hasType(sent, "Handover"));
+  }
+
+  @Test
+  void freezesNoTaskUntilTheTargetHasCommittedAnEntry() {
+    startCluster(/* shardCount= */ 1);
+    client.stopProducing();
+    simulation.runFor(Duration.ofSeconds(1));
+    cluster.submit(new OperatorRequest.Drain(source.getId(), false));
+    waitForMessage(sent -> hasType(sent, "Offer"));
+    transmissions.clear();
+
+    waitForMessage(sent -> hasType(sent, "Ready"));
+
+    assertThat(transmissions)
+        .anyMatch(
+            sent ->
+                hasType(sent, "Appended")
+                    && sent.targetHost().equals(target.getMachine().getHost()));
   }
 
   /** The last batch is large enough to prevent periodic cuts while it is queued. */
@@ -138,6 +162,10 @@ class HandoverTest {
   }
 
   private void startCluster(int shardCount) {
+    startCluster(shardCount, /* workerCount= */ 2);
+  }
+
+  private void startCluster(int shardCount, int workerCount) {
     var pipeline = new Pipeline();
     pipeline
         .readFrom("input")
@@ -147,9 +175,9 @@ class HandoverTest {
         .keyBy(number -> number % 61, KeyType.LONG)
         .filter("second", _ -> true)
         .sinkTo("numbers", NumberClient::toMessage);
-    var config = new ClusterConfig(1, false, 2, shardCount, true, 1 << 20, 2, 1, 1);
+    var config = new ClusterConfig(1, false, workerCount, shardCount, true, 1 << 20, 2, 1, 1);
     cluster = new SimulatedCluster(simulation, config, pipeline);
-    cluster.scale(2);
+    cluster.scale(workerCount);
     client = new NumberClient(cluster);
     simulation.runFor(Duration.ofSeconds(25));
     cluster.waitForStatus(
@@ -174,6 +202,22 @@ class HandoverTest {
     ValueState<Long> count = context.getState(COUNT);
     count.set(count.get() + 1);
     context.emit(number);
+  }
+
+  /** Waits for a checkpoint, whose indexes neither the source nor the store then serves for 4 s. */
+  private void delayNextIndexes() {
+    waitForMessage(
+        sent ->
+            hasType(sent, "Uploaded") && sent.sourceHost().equals(source.getMachine().getHost()));
+    source.getMachine().getDisk("state").corruptFiles(1_000, simulation.getRandom());
+    simulation.getObjectStore().setAvailable(false);
+    cluster
+        .getLoop()
+        .schedule(Duration.ofSeconds(4), () -> simulation.getObjectStore().setAvailable(true));
+  }
+
+  private long getMaxPauseMs() {
+    return cluster.findStatus().orElseThrow().migrations().maxPauseMs();
   }
 
   private void drainSource() {

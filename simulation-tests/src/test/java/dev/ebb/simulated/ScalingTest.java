@@ -45,7 +45,10 @@ class ScalingTest {
     scenario.verifyCompletion();
     simulation.runFor(Duration.ofSeconds(30));
 
-    assertThat(scenario.getCluster().hasUnusedBundle()).isFalse();
+    // A round's bundle is unused from its upload until its commit.
+    SimulatedCluster cluster = scenario.getCluster();
+    assertThat(cluster.tryWaitUntil(() -> !cluster.hasUnusedBundle(), Duration.ofSeconds(1)))
+        .isTrue();
   }
 
   @Test

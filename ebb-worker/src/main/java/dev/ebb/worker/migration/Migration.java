@@ -263,8 +263,10 @@ final class Migration implements StandbyFeed.Listener {
         && (!isThrottling() || backlogBytes < deltaBytes * 3 / 4);
   }
 
+  /** The replay of a task that waits for reads would take far longer than its execution time. */
   private void interruptBlockIfReplayIsShort() {
-    if (feed.getReplayNanos() <= MAX_REPLAY_NANOS) {
+    boolean isWaitingForReads = task.isWaitingForStore() && task.getStore().isWritable();
+    if (feed.getReplayNanos() <= MAX_REPLAY_NANOS && !isWaitingForReads) {
       interruptBlock();
     } else {
       startTimer(MAX_BLOCK_WAIT_BEFORE_REPLAY, this::interruptBlock);

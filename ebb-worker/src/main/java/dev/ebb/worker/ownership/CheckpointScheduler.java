@@ -73,8 +73,12 @@ final class CheckpointScheduler {
   }
 
   void addTask(OwnedTask owned) {
-    checkpointers.add(new TaskCheckpointer(owned, worker));
     arrivalNanos = worker.loop().getNanoTime();
+    if (checkpointers.isEmpty()) {
+      // An idle worker's round is overdue, and would start at once.
+      startNanos = Math.max(startNanos, arrivalNanos - MIN_INTERVAL_NANOS);
+    }
+    checkpointers.add(new TaskCheckpointer(owned, worker));
   }
 
   List<TaskCheckpointer> listCheckpointers() {

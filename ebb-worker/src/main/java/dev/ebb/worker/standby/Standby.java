@@ -17,6 +17,7 @@ import dev.ebb.worker.format.Compression;
 import dev.ebb.worker.ownership.Cut;
 import dev.ebb.worker.ownership.Promotion;
 import dev.ebb.worker.ownership.WorkerServices;
+import dev.ebb.worker.task.GroupCommit;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
@@ -293,8 +294,14 @@ final class Standby implements StandbyState.Listener {
     if (isClosed || !isOffered) {
       return;
     }
-    if (isReady() && !isAwaitingWorkingSet() && !state.getStore().isLoadingIndexes()) {
-      holder.whenWarm(this::sendReady);
+    GroupCommit groupCommit = worker.taskServices().groupCommit();
+    if (isReady()
+        && !isAwaitingWorkingSet()
+        && !state.getStore().isLoadingIndexes()
+        && worker.control().isLeaderResponsive()
+        && !groupCommit.isStalled()) {
+      // The task's pause would otherwise last until this worker's log works.
+      holder.whenWarm(() -> groupCommit.probeLog(this::sendReady));
     } else {
       worker.loop().schedule(READY_POLL_INTERVAL, this::answerOffer);
     }

@@ -56,8 +56,8 @@ sealed interface StandbyMessage {
   record Committed(long stream) implements StandbyMessage {}
 
   /**
-   * Announces a migration. The holder answers each with {@link Ready}, once it has warmed up and
-   * loaded the indexes of all checkpoints so far.
+   * Announces a migration. The holder answers each with {@link Ready}, once it has warmed up, has
+   * the indexes of all checkpoints so far, and has reached the leader and its own log.
    */
   record Offer(long stream) implements StandbyMessage {}
 
