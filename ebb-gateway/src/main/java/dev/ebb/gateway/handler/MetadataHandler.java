@@ -44,7 +44,7 @@ public final class MetadataHandler {
         .filter(broker -> !service.isSilent(broker.node()))
         .forEach(broker -> addBroker(broker, response));
     if (request.topics() == null || (exchange.getVersion() == 0 && request.topics().isEmpty())) {
-      service.getTopics().forEach(topic -> addTopic(topic, response));
+      service.getTopics().forEach(topic -> addTopic(topic, topic.isInput(), response));
     } else {
       for (MetadataRequestTopic requested : request.topics()) {
         addRequestedTopic(requested, exchange.getVersion(), response);
@@ -91,7 +91,7 @@ public final class MetadataHandler {
     TopicDescriptor topic =
         isLookupById ? directory.findTopic(requested.topicId()) : directory.findTopic(name);
     if (topic != null) {
-      addTopic(topic, response);
+      addTopic(topic, /* isInternal= */ false, response);
     } else if (isLookupById) {
       response
           .topics()
@@ -110,14 +110,17 @@ public final class MetadataHandler {
     }
   }
 
-  private void addTopic(TopicDescriptor topic, MetadataResponseData response) {
+  /**
+   * Patterns and MirrorMaker list all topics and skip the internal ones, as they must an input.
+   * Some producers ignore an internal topic even if they have asked for it.
+   */
+  private void addTopic(TopicDescriptor topic, boolean isInternal, MetadataResponseData response) {
     if (response.topics().find(topic.name()) != null) {
       return;
     }
     var description =
         new MetadataResponseTopic().setName(topic.name()).setTopicId(directory.getTopicId(topic));
-    // Subscriptions by pattern and MirrorMaker skip internal topics, and could not read an input.
-    description.setIsInternal(topic.isInput());
+    description.setIsInternal(isInternal);
     for (int index = 0; index < topic.partitionCount(); index++) {
       var partition = new MetadataResponsePartition().setPartitionIndex(index);
       Leader leader = directory.findLeader(topic, index);

@@ -18,6 +18,7 @@ import org.apache.kafka.common.message.FetchRequestData.ForgottenTopic;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -41,6 +42,29 @@ class FetchProtocolTest {
     var metadata =
         client.call(new MetadataRequestData().setTopics(null), 12, MetadataResponseData.class);
     topicId = metadata.topics().find(FakeCluster.OUTPUT).topicId();
+  }
+
+  @Test
+  void marksAnInputAsInternalOnlyInTheListOfAllTopics() throws IOException {
+    var byName =
+        new MetadataRequestData()
+            .setTopics(List.of(new MetadataRequestTopic().setName(FakeCluster.INPUT)));
+    var all = new MetadataRequestData().setTopics(null);
+
+    assertThat(
+            client
+                .call(byName, 12, MetadataResponseData.class)
+                .topics()
+                .find(FakeCluster.INPUT)
+                .isInternal())
+        .isFalse();
+    assertThat(
+            client
+                .call(all, 12, MetadataResponseData.class)
+                .topics()
+                .find(FakeCluster.INPUT)
+                .isInternal())
+        .isTrue();
   }
 
   @ParameterizedTest
