@@ -2,6 +2,8 @@ package dev.ebb.connectors.common;
 
 import dev.ebb.cluster.control.ConnectorReport.Problem;
 import dev.ebb.cluster.control.ConnectorReport.Severity;
+import java.io.IOException;
+import java.net.ConnectException;
 import java.net.SocketException;
 import java.net.SocketTimeoutException;
 import java.net.UnknownHostException;
@@ -63,6 +65,16 @@ public final class ConnectorException extends RuntimeException {
     return failure instanceof ConnectorException known
         ? new Problem(known.severity, String.valueOf(known.getMessage()))
         : new Problem(severity, describeFailure(failure));
+  }
+
+  /** Returns a failure without a plugin's classes, which is an outage if {@code failure} is. */
+  static IOException copyFailure(Exception failure) {
+    String description = describeFailure(failure);
+    try {
+      return isOutage(failure) ? new ConnectException(description) : new IOException(description);
+    } catch (Throwable _) {
+      return new IOException(description);
+    }
   }
 
   /** The methods of a plugin's exception can fail too. */

@@ -69,7 +69,7 @@ public final class LoadedSettings implements AutoCloseable {
     } catch (ConnectorException | RejectedRecordException | RpcException known) {
       throw known;
     } catch (Exception failure) {
-      throw new IOException(ConnectorException.describeFailure(failure));
+      throw ConnectorException.copyFailure(failure);
     } catch (Throwable failure) {
       throw ConnectorException.createFailure(ConnectorException.describeFailure(failure));
     } finally {

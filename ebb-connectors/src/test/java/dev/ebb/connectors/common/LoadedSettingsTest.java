@@ -8,7 +8,10 @@ import dev.ebb.cluster.control.ConnectorReport.Problem;
 import dev.ebb.cluster.control.ConnectorReport.Severity;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Callable;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -35,6 +38,22 @@ class LoadedSettingsTest {
                   throw new NoClassDefFoundError("PagerClient");
                 }))
         .isEqualTo(new Problem(Severity.FAILED, "java.lang.NoClassDefFoundError: PagerClient"));
+  }
+
+  @Test
+  void keepsAnOutageApartFromARefusal() {
+    assertThat(
+            List.of(new TimeoutException("silent"), new UnknownTopicOrPartitionException("absent")))
+        .map(
+            cause ->
+                catchThrowable(
+                    () ->
+                        settings.callWithPlugins(
+                            () -> {
+                              throw new IOException("cannot describe the topic", cause);
+                            })))
+        .map(ConnectorException::isOutage)
+        .containsExactly(true, false);
   }
 
   @Test
