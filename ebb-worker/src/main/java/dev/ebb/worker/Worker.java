@@ -189,11 +189,6 @@ public final class Worker implements AutoCloseable {
     return topicService;
   }
 
-  /** See {@link TaskTable#getQueueDelay}. */
-  public Duration getQueueDelay() {
-    return table.getQueueDelay();
-  }
-
   public CutService getCutService() {
     return cutService;
   }

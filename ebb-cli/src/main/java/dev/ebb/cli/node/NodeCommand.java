@@ -67,7 +67,6 @@ public final class NodeCommand implements Callable<Integer> {
   @Mixin private ProvisionerOptions provisionerOptions = new ProvisionerOptions();
 
   private final NodeMonitor monitor = new NodeMonitor();
-  private final CompilerPriority compilerPriority = new CompilerPriority();
 
   @Spec
   @SuppressWarnings("NullAway.Init") // picocli sets it.
@@ -188,8 +187,6 @@ public final class NodeCommand implements Callable<Integer> {
             options.security.getCredentials());
     monitor.observeNetwork(network);
     monitor.observeWatchdogLoop(replicaLoop);
-    JvmThreadPriority.findControllableCompiler()
-        .ifPresent(thread -> compilerPriority.start(replicaLoop, thread));
     return new Services(
         clusterIdFile, store, replicaLoop, network, NodeWitnesses.openWitnesses(options));
   }
@@ -217,8 +214,7 @@ public final class NodeCommand implements Callable<Integer> {
               services.replicaLoop(),
               taskOptions,
               topicClient,
-              adminUrl,
-              compilerPriority);
+              adminUrl);
       workerRole.loadTopology(services.clusterIdFile());
     }
     Coordinator coordinator = workerRole == null ? startCoordinator(services) : null;

@@ -1,8 +1,5 @@
 package dev.ebb.cli.node;
 
-import static dev.ebb.cli.node.ThreadSample.NANOS_PER_TICK;
-import static dev.ebb.cli.node.ThreadSample.readSample;
-
 import dev.ebb.cluster.control.CpuTime;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -14,6 +11,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -31,9 +29,17 @@ final class ServingCpuClock {
   private static final Path THREADS_DIRECTORY = PROCESS_DIRECTORY.resolve("task");
   private static final Path STATUS_FILE = PROCESS_DIRECTORY.resolve("status");
   private static final Path MACHINE_STAT_FILE = Path.of("/proc/stat");
+  private static final long NANOS_PER_TICK = 10_000_000;
 
   /** The columns of proc_stat(5) for user, system, interrupt, soft interrupt and stolen time. */
   private static final List<Integer> BUSY_COLUMNS = List.of(1, 3, 6, 7, 8);
+
+  // The indices of proc_pid_stat(5)'s fields, counted from the one after the thread's name.
+  private static final int USER_TICKS_INDEX = 11;
+  private static final int SYSTEM_TICKS_INDEX = 12;
+  private static final int NICE_INDEX = 16;
+
+  private record ThreadSample(long ticks, int nice, boolean isCompiler) {}
 
   private final int normalNice =
       readSample(Path.of("/proc/thread-self")).map(ThreadSample::nice).orElse(0);
@@ -132,5 +138,21 @@ final class ServingCpuClock {
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
+  }
+
+  /** Returns nothing if the thread has exited. */
+  private static Optional<ThreadSample> readSample(Path thread) {
+    String stat;
+    try {
+      stat = Files.readString(thread.resolve("stat"), StandardCharsets.ISO_8859_1);
+    } catch (IOException _) {
+      return Optional.empty();
+    }
+    String[] fields = stat.substring(stat.lastIndexOf(')') + 2).split(" ", NICE_INDEX + 2);
+    return Optional.of(
+        new ThreadSample(
+            Long.parseLong(fields[USER_TICKS_INDEX]) + Long.parseLong(fields[SYSTEM_TICKS_INDEX]),
+            Integer.parseInt(fields[NICE_INDEX]),
+            stat.contains(" CompilerThre")));
   }
 }

@@ -8,8 +8,6 @@ import dev.ebb.cluster.Address;
 import dev.ebb.cluster.control.ControlMessage;
 import dev.ebb.cluster.control.ControlPlane;
 import dev.ebb.cluster.control.CoordinatorClient;
-import dev.ebb.cluster.io.AlignedTimer;
-import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.Network;
 import dev.ebb.cluster.io.ObjectStore;
@@ -60,8 +58,6 @@ final class WorkerRole {
   private final TopicClient topicClient;
   private final Path connectorDirectory;
   private final WorkerEnvironment environment;
-  private final CompilerPriority compilerPriority;
-  private Cancellable queueDelayTimer = () -> {};
   private @Nullable PipelineVersions versions;
   private @Nullable WarmUpRunner warmUpRunner;
 
@@ -73,8 +69,7 @@ final class WorkerRole {
       EventLoop systemLoop,
       TaskOptions taskOptions,
       TopicClient topicClient,
-      URI adminUrl,
-      CompilerPriority compilerPriority)
+      URI adminUrl)
       throws IOException {
     // A killed process leaves its connectors' key stores behind.
     connectorDirectory = Files.createDirectories(options.dataDirectory.resolve("connectors"));
@@ -83,15 +78,13 @@ final class WorkerRole {
         ProfileService.listen(systemLoop, network, options.dataDirectory.resolve("profile.jfr"));
     this.topicClient = topicClient;
     this.options = options;
-    this.compilerPriority = compilerPriority;
     boolean isSingleMachine = network.getAddress().isLoopback();
     warmUpRunner =
-        compilerPriority.boostDuringWarmUps(
-            WarmUpRun.createRunner(
-                options.dataDirectory.resolve("warm-up"),
-                store,
-                options.security.getCredentials(),
-                isSingleMachine));
+        WarmUpRun.createRunner(
+            options.dataDirectory.resolve("warm-up"),
+            store,
+            options.security.getCredentials(),
+            isSingleMachine);
     gateway =
         KafkaGateway.bind(
             loop, options.bindHost, options.kafkaPort, options.security.getCredentials());
@@ -194,12 +187,6 @@ final class WorkerRole {
     var worker =
         new Worker(environment, controlPlane, Objects.requireNonNull(versions), warmUpRunner);
     warmUpRunner = null;
-    queueDelayTimer.cancel();
-    queueDelayTimer =
-        new AlignedTimer(
-            loop,
-            CompilerPriority.SAMPLE_INTERVAL,
-            () -> compilerPriority.recordQueueDelay(worker.getQueueDelay()));
     gateway.serve(
         worker.getTopicService(),
         options.getNodeId(),
