@@ -45,6 +45,9 @@ Each row is one run with correct answers, and 22 to 33 moves of source tasks. Fi
 The changes within a row were not measured alone. The last row shows no gain in latency, and its slowest moves coincided with stalls of the host. It was kept for its cost:
 the redirects take three intervals instead of seven, and source workers made about 15 further commits per move instead of about 27. That is an estimate, since the two runs had different placements.
 
+The first 540 s of a full-size day on one-core VMs, with the preload, had all of these changes, and also new placement, scheduling and pacing. Of 930 moves, none paused for over 1 s, and the longest took 672 ms.
+Before, 101 of 1,126 did. From 300 s on, a moved partition's latest alert took 274 ms in the median and 501 ms at the 90th percentile, against 234 and 308 ms for another partition at the same time.
+
 A handover changes no message, so all of this applies at feature level 4. A drain from 0.4.0 to this release, and one back, completed without an abort.
 
 ## Not built
@@ -52,13 +55,17 @@ A handover changes no message, so all of this applies at feature level 4. A drai
 | Option | Objection |
 | --- | --- |
 | Acknowledge the batch behind a redirected one, so that there is one retry instead of two | The client's callbacks would run out of order. |
-| `throttle_time_ms` on the preceding response, with the same aim | The Java client logs a warning, and the two retries are duplicates that no longer delay records. |
+| `throttle_time_ms` on the preceding response, with the same aim | The Java client logs a warning for each. It is the next thing to try: see below. |
 | Forward until the client refreshes its metadata, and never redirect | That is five minutes by default, and ties the source's other partitions to the target's latency. |
 | A dry run of SCRAM at the start | Its classes take about 15 ms to load, once. A first handshake's 90 to 180 ms were waits for a loop that ran other cold code. |
 | A handover without Raft | The commit mostly fits between two waves, now that the freeze is earlier. |
 
 ## What remains
 
+- **The second retry.** A Java producer has sent another batch before it sees the redirect. It retries that only after the target has answered the first, whose request also holds other partitions' records and so waits for a commit.
+  New records wait meanwhile. On loaded VMs, that delays one or two intervals of the partition by 100 to 200 ms, which is at most 0.03% of a window.
+- **A bulk load.** On the VMs, 19 of its moves were aborted and repeated: 12 at the leader's deadline before the target was ready, and 7 after a pause of 600 ms. The earlier build aborted 43.
+  Each upload lifts the throttle until the target has the new indexes, which may be why four last deltas were too large.
 - **A new JVM's first task.** Its latest alert took 257, 301 and 614 ms in three scale-outs. In the last, the warm-up had run only 18,000 records, and a forwarded batch took over 200 ms, after which all producers are redirected at once.
   That worker then got four more tasks within 2 s and fell 6 s behind, which the limits on arrivals now prevent.
 - **librdkafka.** Its thread for a new leader sleeps for a second if a request is in flight when the metadata arrives. Any worker may answer that request for metadata, so none can
