@@ -138,6 +138,9 @@ public final class Tuning {
   /** A worker is replaced if its tasks load it this many times as much as a typical one. */
   public static final double SWAP_FACTOR = 1.5;
 
+  /** The most of a worker's tasks that one relief moves, since a stall looks like any overload. */
+  public static final double MAX_RELIEF_FRACTION = 0.4;
+
   /** A change is made once not making it has cost this fraction of its price. */
   public static final double REGRET_FRACTION = 0.5;
 

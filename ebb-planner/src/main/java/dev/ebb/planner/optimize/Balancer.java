@@ -52,14 +52,14 @@ final class Balancer {
       if (unchangedCount < Tuning.SEARCH_SAMPLE_SIZE
           || bin.getStorageUse() > Tuning.TARGET_STORAGE_USE) {
         int taskCount = bin.countTasks();
-        unloadBin(bin);
+        unloadBin(bin, 1);
         unchangedCount = bin.countTasks() == taskCount ? unchangedCount + 1 : 0;
       }
     }
   }
 
-  /** Makes the moves from {@code source} that repay their price, the best first. */
-  void unloadBin(Bin source) {
+  /** Makes the best moves that repay their price, for up to {@code maxFraction} of the tasks. */
+  void unloadBin(Bin source, double maxFraction) {
     if (Tuning.PAYBACK_SECONDS * Objective.sumRisks(placement, List.of(source))
         < Tuning.MOVE_PRICE) {
       return;
@@ -69,6 +69,7 @@ final class Balancer {
         .sorted(Comparator.comparingDouble(Move::gain).reversed())
         // Each move changes what the next ones gain.
         .flatMap(move -> findGainfulMove(move.task()).stream())
+        .limit((long) Math.ceil(maxFraction * source.countTasks()))
         .forEachOrdered(this::applyMove);
   }
 

@@ -34,11 +34,14 @@ public final class Candidates {
     }
     return workerCount == placement.countBins()
         ? rebalanceWorkers(placement)
-        : fillWorkers(placement, workerCount);
+        : fillWorkers(placement, workerCount, Tuning.WARM_UP_SECONDS);
   }
 
-  /** Adds typical workers up to {@code workerCount}, and moves tasks to all that have none. */
-  static Placement fillWorkers(Placement placement, int workerCount) {
+  /**
+   * Adds typical workers up to {@code workerCount}, and moves tasks to all that have none, in
+   * {@code delaySeconds}.
+   */
+  static Placement fillWorkers(Placement placement, int workerCount, double delaySeconds) {
     // The workers are divided for a rate that needs them, however far that is from the present.
     Placement result = placement.copyNearTarget(workerCount, Double.MAX_VALUE);
     Machine typical = result.createTypicalMachine();
@@ -46,7 +49,7 @@ public final class Candidates {
       result.addBin(typical);
     }
     if (placement.isWorkKnown()) {
-      new Filler(result).fillEmptyBins();
+      new Filler(result, delaySeconds, placement.predictMeanLoad(workerCount)).fillEmptyBins();
     } else {
       EvenSpread.fillEmptyBins(result);
     }

@@ -1,5 +1,6 @@
 package dev.ebb.planner.optimize;
 
+import dev.ebb.planner.Numerics;
 import dev.ebb.planner.Tuning;
 import dev.ebb.planner.model.Bin;
 import dev.ebb.planner.model.Placement;
@@ -19,10 +20,8 @@ import java.util.stream.IntStream;
  * bin that had tasks.
  */
 final class Filler {
-  /**
-   * A host within the target load keeps recently moved tasks, as if it had this much of its load.
-   */
-  private static final double COOLDOWN_FACTOR = 0.75;
+  /** A host with recently moved tasks counts with this much of its load, unless it is too busy. */
+  private static final double COOLDOWN_FACTOR = 0.6;
 
   /** A move must leave its target with less than this fraction of what its source had. */
   private static final double MAX_TARGET_FRACTION = 0.96;
@@ -36,8 +35,20 @@ final class Filler {
 
   private final Placement placement;
 
-  Filler(Placement placement) {
+  /** The time until the tasks could move. */
+  private final double delaySeconds;
+
+  /** The ratio of the expected loads to those of {@link #placement}, which are near the target. */
+  private final double loadFactor;
+
+  Filler(Placement placement, double delaySeconds, double expectedMeanLoad) {
     this.placement = placement;
+    this.delaySeconds = delaySeconds;
+    loadFactor =
+        Math.min(
+            1,
+            Numerics.divideOrZero(
+                expectedMeanLoad, placement.predictMeanLoad(placement.countBins())));
   }
 
   void fillEmptyBins() {
@@ -151,10 +162,15 @@ final class Filler {
   private Source createSource(Bin bin, Deque<TaskProfile> tasks) {
     TaskProfile next = tasks.getFirst();
     double use = Math.max(placement.predictPlanningLoad(bin), getStorageUse(bin, next.getChain()));
+    double ageSeconds = next.secondsSinceMove() + delaySeconds;
+    double maxUse =
+        ageSeconds < Tuning.WARM_UP_SECONDS
+            ? Tuning.MAX_LOAD
+            : placement.getModel().getTargetLoad();
     boolean isCoolingDown =
         next.isLocatedOn(bin)
-            && next.secondsSinceMove() < Tuning.MOVE_COOLDOWN_SECONDS
-            && use <= placement.getModel().getTargetLoad();
+            && ageSeconds < Tuning.MOVE_COOLDOWN_SECONDS
+            && loadFactor * use <= maxUse;
     return new Source(bin, tasks, isCoolingDown ? COOLDOWN_FACTOR * use : use);
   }
 

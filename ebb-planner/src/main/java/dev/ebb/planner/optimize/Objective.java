@@ -36,6 +36,11 @@ public final class Objective {
    */
   static boolean isOverloaded(Placement placement) {
     double targetLoad = placement.getModel().getTargetLoad();
+    // The noise that lowers the target also makes the prediction for one worker less certain.
+    double maxLoad =
+        targetLoad
+            + Tuning.LOAD_TOLERANCE / 2
+            + Math.max(0, targetLoad - Tuning.MIN_TARGET_LOAD) / 3;
     double totalLoad =
         placement.getBins().stream().mapToDouble(bin -> predictDivisibleLoad(placement, bin)).sum();
     return totalLoad > placement.countBins() * (targetLoad + Tuning.LOAD_TOLERANCE / 2)
@@ -43,9 +48,7 @@ public final class Objective {
             .filter(bin -> bin.listTasks().stream().anyMatch(task -> !task.isLocatedOn(bin)))
             .anyMatch(
                 bin ->
-                    getPricedStorageUse(bin) > 0
-                        || predictDivisibleLoad(placement, bin)
-                            > targetLoad + 1.5 * Tuning.LOAD_TOLERANCE);
+                    getPricedStorageUse(bin) > 0 || predictDivisibleLoad(placement, bin) > maxLoad);
   }
 
   static double sumRisks(Placement placement) {

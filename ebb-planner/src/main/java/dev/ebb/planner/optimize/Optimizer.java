@@ -171,7 +171,8 @@ public final class Optimizer {
     int finalCount =
         Math.min(workerCount, placement.countBins() + problem.snapshot().startingWorkerCount());
     Placement filled =
-        Candidates.fillWorkers(placement.copyAtRate(problem.forecast().sizingRate()), finalCount);
+        Candidates.fillWorkers(
+            placement.copyAtRate(problem.forecast().sizingRate()), finalCount, 0);
     for (Bin bin : filled.getBins()) {
       Bin target = placement.findBin(bin.getMachine().node());
       if (target != null && target.isEmpty()) {

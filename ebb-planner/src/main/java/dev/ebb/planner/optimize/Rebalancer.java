@@ -6,8 +6,8 @@ import dev.ebb.planner.Tuning;
 import dev.ebb.planner.estimate.Estimate;
 import dev.ebb.planner.forecast.Forecast;
 import dev.ebb.planner.model.Bin;
+import dev.ebb.planner.model.ChainProfile;
 import dev.ebb.planner.model.Placement;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -26,37 +26,82 @@ final class Rebalancer {
   /** For each overloaded worker, the fraction of its relief's price that the overload has cost. */
   private Map<NodeId, Double> reliefRegrets = Map.of();
 
+  /** For each relieved worker, the time after its moves until its reports show their effect. */
+  private final Map<NodeId, Double> pauseSecondsByNode = new HashMap<>();
+
+  /** For each worker, the time for which its load has been high enough to make outputs late. */
+  private Map<NodeId, Double> busySecondsByNode = Map.of();
+
+  private double secondsSinceBulkLoad = Double.POSITIVE_INFINITY;
+
   /** The time for which a repacking has been worth its price. */
   private double repackSeconds;
 
   /** Returns {@code intended} with the moves that are due in this round. */
   Placement improvePlacement(Placement intended, Optimizer.Problem problem) {
+    updateTimes(intended, problem);
     Placement placement = intended.copyNearTarget(intended.countBins());
     Placement relieved = relieveWorkers(placement, problem);
     return repackWorkers(relieved, problem).copyWithModel(intended.getModel());
   }
 
+  private void updateTimes(Placement intended, Optimizer.Problem problem) {
+    double elapsedSeconds = problem.elapsedSeconds();
+    secondsSinceBulkLoad = isBulkLoad(problem) ? 0 : secondsSinceBulkLoad + elapsedSeconds;
+    pauseSecondsByNode.replaceAll(
+        (node, seconds) ->
+            hasLeavingTasks(node, intended, problem) ? seconds : seconds - elapsedSeconds);
+    pauseSecondsByNode.values().removeIf(seconds -> seconds <= 0);
+    var busySeconds = new HashMap<NodeId, Double>();
+    problem
+        .measurements()
+        .forEach(
+            (node, measurement) -> {
+              if (measurement.load() > Tuning.MAX_TARGET_LOAD + Tuning.LOAD_TOLERANCE) {
+                busySeconds.put(node, busySecondsByNode.getOrDefault(node, 0.0) + elapsedSeconds);
+              }
+            });
+    busySecondsByNode = busySeconds;
+  }
+
+  private static boolean hasLeavingTasks(
+      NodeId node, Placement intended, Optimizer.Problem problem) {
+    Bin bin = intended.findBin(node);
+    return bin != null
+        && intended.getTasks().stream()
+            .filter(task -> node.equals(problem.snapshot().placement().get(task.id())))
+            .anyMatch(task -> !bin.equals(intended.findBin(task)));
+  }
+
+  private boolean isLate(NodeId node) {
+    return Math.round(busySecondsByNode.getOrDefault(node, 0.0)) > Tuning.TRANSIENT_SECONDS;
+  }
+
   private Placement relieveWorkers(Placement placement, Optimizer.Problem problem) {
-    var regrets = new HashMap<NodeId, Double>();
+    // A worker that receives large batches has idle seconds even while it is overloaded.
+    var regrets = new HashMap<>(reliefRegrets);
+    double decay = Numerics.computeDecay(problem.elapsedSeconds(), Tuning.TRANSIENT_SECONDS);
+    regrets.replaceAll((_, regret) -> decay * regret);
+    regrets.keySet().retainAll(problem.measurements().keySet());
     Placement result = placement;
     for (NodeId node : listOverloadedWorkers(placement, problem)) {
       Placement relieved = result.copy();
-      new Balancer(relieved).unloadBin(Objects.requireNonNull(relieved.findBin(node)));
+      new Balancer(relieved)
+          .unloadBin(Objects.requireNonNull(relieved.findBin(node)), Tuning.MAX_RELIEF_FRACTION);
       double saving = Objective.sumRisks(result) - Objective.sumRisks(relieved);
       if (saving > 0) {
         double price = MovePrices.priceMoves(relieved) - MovePrices.priceMoves(result);
-        // An overload that only a higher rate would cause can wait, unless moves would cause it.
-        double minSeconds =
-            price <= 0 || isUrgent(node, problem)
-                ? Tuning.TRANSIENT_SECONDS
-                : Tuning.PAYBACK_SECONDS;
         double seconds = problem.elapsedSeconds();
         double regret =
             reliefRegrets.getOrDefault(node, 0.0)
                     * Numerics.computeDecay(seconds, Tuning.HALF_LIFE_SECONDS)
-                + seconds * Math.min(price > 0 ? saving / price : 1, 1 / minSeconds);
-        if (regret >= 1) {
+                + seconds
+                    * Math.min(
+                        price > 0 ? saving / price : 1, 1 / getMinSeconds(node, price, problem));
+        if (regret >= 1 && !pauseSecondsByNode.containsKey(node)) {
           result = relieved;
+          regrets.remove(node);
+          pauseSecondsByNode.put(node, Tuning.TRANSIENT_SECONDS);
         } else {
           regrets.put(node, regret);
         }
@@ -67,8 +112,7 @@ final class Rebalancer {
   }
 
   /** Returns the busiest of the workers above the target whose latest reports confirm that. */
-  private static List<NodeId> listOverloadedWorkers(
-      Placement placement, Optimizer.Problem problem) {
+  private List<NodeId> listOverloadedWorkers(Placement placement, Optimizer.Problem problem) {
     if (isSaturated(problem)) {
       return List.of();
     }
@@ -83,12 +127,12 @@ final class Rebalancer {
   }
 
   /** After a stall, the estimate of a machine stays poor for longer than the machine does. */
-  private static boolean isConfirmed(Bin bin, Optimizer.Problem problem) {
+  private boolean isConfirmed(Bin bin, Optimizer.Problem problem) {
     NodeId node = Objects.requireNonNull(bin.getMachine().node());
     double load = getMeasuredLoad(node, problem);
     // The workers that are starting will take tasks from the busiest ones.
     if (problem.snapshot().startingWorkerCount() > 0) {
-      return load > Tuning.MAX_LOAD;
+      return load > Tuning.MAX_LOAD || isLate(node);
     }
     Placement present = problem.present();
     double predictedLoad = present.predictLoad(Objects.requireNonNull(present.findBin(node)));
@@ -96,9 +140,15 @@ final class Rebalancer {
         > Math.min(present.getModel().getTargetLoad(), predictedLoad - 2 * Tuning.LOAD_TOLERANCE);
   }
 
-  private static boolean isUrgent(NodeId node, Optimizer.Problem problem) {
-    return getMeasuredLoad(node, problem) > problem.present().getModel().getTargetLoad()
-        || problem.forecast().trend() == Forecast.Trend.RISING;
+  /** Returns how long the overload of {@code node} must last before moves for {@code price}. */
+  private double getMinSeconds(NodeId node, double price, Optimizer.Problem problem) {
+    if (getMeasuredLoad(node, problem) > problem.present().getModel().getTargetLoad()) {
+      return isLate(node) ? problem.elapsedSeconds() : Tuning.TRANSIENT_SECONDS;
+    }
+    // One that only a higher rate would cause can wait, unless that rate or moves are coming.
+    return price <= 0 || problem.forecast().trend() == Forecast.Trend.RISING
+        ? Tuning.TRANSIENT_SECONDS
+        : Tuning.PAYBACK_SECONDS;
   }
 
   private static double getMeasuredLoad(NodeId node, Optimizer.Problem problem) {
@@ -106,21 +156,27 @@ final class Rebalancer {
     return measurement == null ? 0 : measurement.load();
   }
 
-  /**
-   * Returns whether moves would only shift the queues: in a bulk load, which saturates any
-   * placement, or while most workers are saturated and none has room.
-   */
-  private static boolean isSaturated(Optimizer.Problem problem) {
+  /** Returns whether moves would only shift the queues, since no worker would keep its room. */
+  private boolean isSaturated(Optimizer.Problem problem) {
+    double targetLoad = problem.present().getModel().getTargetLoad();
+    return secondsSinceBulkLoad < Tuning.WARM_UP_SECONDS
+        || (2 * countSaturatedWorkers(problem) > problem.measurements().size()
+            && problem.measurements().values().stream()
+                .allMatch(each -> each.load() >= targetLoad));
+  }
+
+  /** A producer without a limit keeps any placement busy, and a load sends no records on. */
+  private static boolean isBulkLoad(Optimizer.Problem problem) {
     Placement present = problem.present();
-    Collection<Estimate.Measurement> measurements = problem.measurements().values();
-    long saturatedCount = countSaturatedWorkers(problem);
-    boolean isBulkLoad =
-        IntStream.range(0, present.getModel().getChains().size()).anyMatch(present::isUnused);
-    boolean hasRoom =
-        2 * saturatedCount <= measurements.size()
-            || measurements.stream()
-                .anyMatch(each -> each.load() < present.getModel().getTargetLoad());
-    return saturatedCount > 1 && (isBulkLoad || !hasRoom);
+    List<ChainProfile> chains = present.getModel().getChains();
+    double medianLoad =
+        Numerics.computeMedian(
+            problem.measurements().values().stream().mapToDouble(Estimate.Measurement::load));
+    return countSaturatedWorkers(problem) > 0
+        && medianLoad > present.getModel().getTargetLoad()
+        && IntStream.range(0, chains.size())
+            .anyMatch(
+                chain -> present.isUnused(chain) && !chains.get(chain).descriptor().isSource());
   }
 
   private static long countSaturatedWorkers(Optimizer.Problem problem) {
@@ -133,6 +189,7 @@ final class Rebalancer {
   private Placement repackWorkers(Placement placement, Optimizer.Problem problem) {
     Optional<Placement> best =
         problem.snapshot().startingWorkerCount() == 0
+                && problem.forecast().trend() != Forecast.Trend.RISING
                 && placement.isWorkKnown()
                 && (placement.countSurplusHosts() > 0
                     || (Objective.hasOverloadedBin(placement) && !isSaturated(problem)))
@@ -154,6 +211,11 @@ final class Rebalancer {
             countSaturatedWorkers(problem) > 1
                 ? placement
                 : Candidates.rebalanceWorkers(placement));
+    // Idle workers absorb moves more easily, so the night is the time to repack.
+    Placement present = problem.present();
+    double priceFactor =
+        Math.clamp(
+            2 * present.predictMeanLoad() / present.getModel().getTargetLoad() - 0.5, 0.5, 1.5);
     ToDoubleFunction<Placement> toGain =
         result -> {
           double riskSaving = risk - Objective.sumRisks(result);
@@ -163,7 +225,7 @@ final class Rebalancer {
           return Tuning.STRUCTURE_PAYBACK_SECONDS * (hostSaving + Math.min(0, riskSaving))
               + Tuning.PAYBACK_SECONDS
                   * Math.clamp(riskSaving, 0, Tuning.MAX_REPACK_SAVING * placement.countBins())
-              - (MovePrices.priceMoves(result) - MovePrices.priceMoves(placement));
+              - priceFactor * (MovePrices.priceMoves(result) - MovePrices.priceMoves(placement));
         };
     return Stream.of(Candidates.removeSurplusHost(placement), Candidates.repackWorkers(placement))
         .max(Comparator.comparingDouble(toGain))
