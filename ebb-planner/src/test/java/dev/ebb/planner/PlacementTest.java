@@ -12,6 +12,7 @@ import dev.ebb.planner.synthetic.SyntheticCluster;
 import dev.ebb.planner.synthetic.SyntheticWorker;
 import dev.ebb.planner.synthetic.Workload;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.DoubleSummaryStatistics;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -58,7 +59,12 @@ class PlacementTest {
 
     Run run = cluster.runAtRate(600, 1_000_000);
 
-    assertThat(run.countMoves()).isLessThanOrEqualTo(maxMoveCount);
+    assertThat(run.listMoves())
+        .filteredOn(Run.Move::isOptional)
+        .hasSizeLessThanOrEqualTo(maxMoveCount);
+    assertThat(run.steps())
+        .map(Run.Step::workerCount)
+        .isSortedAccordingTo(Comparator.reverseOrder());
     assertThat(run.countLateWindows()).isZero();
   }
 

@@ -1,5 +1,8 @@
 package dev.ebb.planner.synthetic;
 
+import dev.ebb.cluster.NodeId;
+import dev.ebb.cluster.TaskId;
+import java.util.HashMap;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.stream.Gatherers;
@@ -17,10 +20,23 @@ public record Run(List<Step> steps) {
   public record Step(
       int workerCount,
       double lateFraction,
-      int moveCount,
+      List<Move> moves,
       double admittedRate,
       boolean isThrottled,
-      long planningNanos) {}
+      long planningNanos) {
+    public int moveCount() {
+      return moves.size();
+    }
+  }
+
+  /**
+   * A migration that has ended.
+   *
+   * @param hadStandby whether its target needed no seed
+   * @param isOptional whether neither was its source released, nor its target new
+   */
+  public record Move(
+      TaskId task, NodeId source, NodeId target, boolean hadStandby, boolean isOptional) {}
 
   public Run skipSeconds(int seconds) {
     return new Run(steps.subList(seconds, steps.size()));
@@ -40,6 +56,23 @@ public record Run(List<Step> steps) {
 
   public int countMoves() {
     return steps.stream().mapToInt(Step::moveCount).sum();
+  }
+
+  public List<Move> listMoves() {
+    return steps.stream().flatMap(step -> step.moves().stream()).toList();
+  }
+
+  /** Counts the moves that followed one of the same task within {@code maxSeconds}. */
+  public int countRepeatedMoves(int maxSeconds) {
+    var secondsByTask = new HashMap<TaskId, Integer>();
+    int count = 0;
+    for (int second = 0; second < steps.size(); second++) {
+      for (Move move : steps.get(second).moves()) {
+        Integer previous = secondsByTask.put(move.task(), second);
+        count += previous != null && second - previous <= maxSeconds ? 1 : 0;
+      }
+    }
+    return count;
   }
 
   /** Counts the windows of 10 s whose p99 exceeds the latency limit. */

@@ -24,8 +24,8 @@ final class ScenarioBenchmark {
     long firstSeed = Long.parseLong(arguments[0]);
     long seedCount = Long.parseLong(arguments[1]);
     System.out.println(
-        "scenario          core-hours  late windows  runs with none  moves  most workers  final"
-            + " workers  slowest plan, ms");
+        "scenario          core-hours  late windows  runs with none  moves  optional  repeated  to"
+            + " standbys  most workers  final workers  slowest plan, ms");
     listScenarios()
         .forEach(
             (name, scenario) -> {
@@ -151,12 +151,15 @@ final class ScenarioBenchmark {
     ToDoubleFunction<ToDoubleFunction<Run>> mean =
         metric -> runs.stream().mapToDouble(metric).average().orElseThrow();
     System.out.printf(
-        "%-17s %10.2f %13.1f %14.0f%% %6.0f %13.1f %14.1f %17.0f%n",
+        "%-17s %10.2f %13.1f %14.0f%% %6.0f %9.0f %9.0f %12.0f %13.1f %14.1f %17.0f%n",
         name,
         mean.applyAsDouble(Run::sumCoreHours),
         mean.applyAsDouble(Run::countLateWindows),
         mean.applyAsDouble(run -> run.countLateWindows() == 0 ? 100 : 0),
         mean.applyAsDouble(Run::countMoves),
+        mean.applyAsDouble(run -> run.listMoves().stream().filter(Run.Move::isOptional).count()),
+        mean.applyAsDouble(run -> run.countRepeatedMoves(30)),
+        mean.applyAsDouble(run -> run.listMoves().stream().filter(Run.Move::hadStandby).count()),
         mean.applyAsDouble(run -> run.summarizeWorkerCounts().getMax()),
         mean.applyAsDouble(Run::getFinalWorkerCount),
         mean.applyAsDouble(

@@ -48,9 +48,6 @@ public final class SyntheticCluster {
   private static final int RELEASE_SECONDS = 4;
   static final int MAX_MIGRATIONS_PER_WORKER = 3;
 
-  /** The state per second of a migration's copy, which takes only the cached part. */
-  private static final double COPY_BYTES_PER_SECOND = 800e6;
-
   public final SortedMap<NodeId, SyntheticWorker> workers = new TreeMap<>();
   public Workload workload;
   public ScalingPolicy policy;
@@ -60,11 +57,15 @@ public final class SyntheticCluster {
 
   public boolean isMigrationEnabled = true;
 
+  /** The time between the starts of workers that were requested together. */
+  public int startIntervalSeconds;
+
   private final Platform platform;
   private final Random random;
   private final List<SyntheticTask> tasks = new ArrayList<>();
   private final Deque<Integer> startSeconds = new ArrayDeque<>();
   private final SyntheticProducer producer = new SyntheticProducer();
+  private final SyntheticStandbys standbys = new SyntheticStandbys();
   private Planner planner;
   private Plan plan;
   private RateHistory rateHistory = RateHistory.EMPTY;
@@ -91,6 +92,7 @@ public final class SyntheticCluster {
     IntStream.range(0, minWorkers).forEach(index -> addWorker(index < COORDINATOR_COUNT));
     replaceLeader();
     executePlan();
+    tasks.forEach(task -> task.remainingSeedSeconds = 0); // There is no state yet.
   }
 
   /**
@@ -130,11 +132,29 @@ public final class SyntheticCluster {
     return mapTasks(task -> task.owner);
   }
 
+  public SortedMap<TaskId, NodeId> getReadyStandbys() {
+    return mapTasks(task -> task.remainingSeedSeconds > 0 ? null : task.standby);
+  }
+
+  private void requestWorker() {
+    int earliestSeconds =
+        startSeconds.isEmpty() ? 0 : startSeconds.getLast() + startIntervalSeconds;
+    startSeconds.addLast(Math.max(earliestSeconds, seconds + PROVISIONING_SECONDS + 1));
+  }
+
+  private void joinWorker() {
+    addWorker(false);
+    workers.lastEntry().getValue().warmUpSeconds = WARM_UP_SECONDS;
+  }
+
   public void failWorker(NodeId node) {
     SyntheticWorker worker = workers.remove(node);
     for (SyntheticTask task : tasks) {
       if (task.owner == worker || task.migrationTarget == worker) {
         task.migrationTarget = null;
+      }
+      if (task.standby == worker) {
+        task.standby = null;
       }
     }
     worker.tasks.forEach(task -> task.owner = null);
@@ -191,7 +211,7 @@ public final class SyntheticCluster {
         startSeconds.size(),
         getPlacement(),
         mapTasks(task -> task.migrationTarget),
-        Map.of(),
+        getReadyStandbys(),
         rateHistory,
         recordedCosts);
   }
@@ -217,6 +237,7 @@ public final class SyntheticCluster {
             workload.computeRelativeRates(),
             workload.computeOutputShares(),
             Numerics.toSeconds(plan.flushInterval()));
+    SyntheticStandbys.advanceSeeds(tasks, workers.values());
     double demand = offeredRate + producer.getBacklog();
     double rate = Math.min(demand, externalRateLimit);
     for (SyntheticWorker worker : workers.values()) {
@@ -236,11 +257,10 @@ public final class SyntheticCluster {
       lateFraction +=
           worker.computeLateFraction(conditions, Numerics.toSeconds(policy.latencyLimit()));
     }
-    int moveCount = advanceMigrations();
+    List<Run.Move> moves = advanceMigrations();
     while (!startSeconds.isEmpty() && startSeconds.getFirst() <= seconds) {
       startSeconds.removeFirst();
-      addWorker(false);
-      workers.lastEntry().getValue().warmUpSeconds = WARM_UP_SECONDS;
+      joinWorker();
     }
     executePlan();
     if (seconds % RateHistory.SAMPLE_INTERVAL.toSeconds() == 0) {
@@ -250,33 +270,40 @@ public final class SyntheticCluster {
     return new Run.Step(
         workers.size() + startSeconds.size(),
         Math.min(1, lateFraction),
-        moveCount,
+        moves,
         rate,
         isThrottled,
         planningNanos);
   }
 
-  /** Returns the number of migrations that have ended. */
-  private int advanceMigrations() {
-    int moveCount = 0;
+  /** Returns the migrations that have ended. */
+  private List<Run.Move> advanceMigrations() {
+    var moves = new ArrayList<Run.Move>();
     for (SyntheticTask task : tasks) {
-      if (task.migrationTarget != null) {
-        // The copies of one worker share its budget.
-        task.remainingCopySeconds -=
-            1.0 / Math.max(task.owner.migrationCount, task.migrationTarget.migrationCount);
-        if (task.remainingCopySeconds <= 0 && !task.migrationTarget.isWarmingUp()) {
-          task.owner = task.migrationTarget;
-          task.migrationTarget = null;
-          task.remoteReadFactor = task.getStateBytes(workload) > 100 << 20 ? 1 : 0;
-          moveCount++;
-        }
+      if (task.migrationTarget != null
+          && task.remainingSeedSeconds <= 0
+          && !task.migrationTarget.isWarmingUp()) {
+        moves.add(
+            new Run.Move(
+                task.id,
+                task.owner.node,
+                task.migrationTarget.node,
+                task.hadStandby,
+                !task.owner.isDraining && !task.migrationTarget.isNew()));
+        task.standby = task.owner;
+        task.owner = task.migrationTarget;
+        task.migrationTarget = null;
+        task.cacheMissFactor = task.getStateBytes(workload) > task.getHotBytes(workload) ? 1 : 0;
       }
     }
-    return moveCount;
+    return moves;
   }
 
   private void executePlan() {
-    workers.values().removeIf(worker -> worker.isDraining && worker.emptySeconds > RELEASE_SECONDS);
+    workers.values().stream()
+        .filter(worker -> worker.isDraining && worker.emptySeconds > RELEASE_SECONDS)
+        .toList()
+        .forEach(worker -> failWorker(worker.node));
     plan = requestPlan();
     assertThat(plan.placement().size()).isEqualTo(tasks.size());
     for (NodeId node : plan.workersToRelease()) {
@@ -288,12 +315,11 @@ public final class SyntheticCluster {
       workers.values().stream()
           .filter(worker -> worker.isDraining)
           .findFirst()
-          .ifPresentOrElse(
-              worker -> worker.isDraining = false,
-              () -> startSeconds.addLast(seconds + PROVISIONING_SECONDS + 1));
+          .ifPresentOrElse(worker -> worker.isDraining = false, this::requestWorker);
     }
     startMigrations();
     distributeTasks();
+    standbys.placeStandbys(tasks, workers.values(), workload);
     countLinks();
   }
 
@@ -309,6 +335,7 @@ public final class SyntheticCluster {
       SyntheticWorker target = Objects.requireNonNull(workers.get(plan.placement().get(task.id)));
       if (task.owner == null) {
         task.owner = target;
+        task.standby = task.standby == target ? null : task.standby;
       } else if (isMigrationEnabled
           && task.owner != target
           && task.migrationTarget == null
@@ -317,7 +344,8 @@ public final class SyntheticCluster {
                   < MAX_MIGRATIONS_PER_WORKER)) {
         assertThat(target.isDraining).isFalse();
         task.migrationTarget = target;
-        task.remainingCopySeconds = task.getStateBytes(workload) / COPY_BYTES_PER_SECOND;
+        task.hadStandby = task.standby == target;
+        SyntheticStandbys.startSeed(task, target, workload);
         countMigration(task);
       }
     }

@@ -20,10 +20,15 @@ import java.util.stream.IntStream;
 
 /** One machine of a {@link SyntheticCluster}: its true load, its queue, and its reports. */
 public final class SyntheticWorker {
+  /** The time after its warm-up in which a worker receives its first share. */
+  private static final int NEW_SECONDS = 25;
+
   private static final double IDLE_LOAD = 0.03;
   private static final double COORDINATOR_LOAD = 0.04;
 
-  private static final double COPY_LOAD = 0.025;
+  /** The load of a handover and of the redirects that follow it, for one second. */
+  private static final double HANDOVER_LOAD = 0.025;
+
   private static final double REMOTE_RECORD_NANOS = 200;
   private static final double RECORD_BYTES = 30;
 
@@ -57,6 +62,7 @@ public final class SyntheticWorker {
   int warmUpSeconds;
   int emptySeconds;
   int migrationCount;
+  double seedLoad;
   int peerCount;
   int linkCount;
 
@@ -95,6 +101,10 @@ public final class SyntheticWorker {
 
   boolean isWarmingUp() {
     return warmUpSeconds > 0;
+  }
+
+  boolean isNew() {
+    return warmUpSeconds > -NEW_SECONDS;
   }
 
   public double getChainShare(int chain) {
@@ -158,13 +168,13 @@ public final class SyntheticWorker {
                   .toList(),
               Math.round(backlogSeconds * ratePerLoad * fraction),
               task.getStateBytes(conditions.workload()),
-              Math.min(task.getStateBytes(conditions.workload()), (1L << 30) / tasks.size()),
+              task.getHotBytes(conditions.workload()),
               false,
               0,
               createProgress(
                   chain == conditions.workload().outputChain() ? processedRate * fraction : 0),
               new StateFootprint(task.getStateBytes(conditions.workload()), 0)));
-      task.remoteReadFactor *= 0.9;
+      task.cacheMissFactor *= 0.7;
     }
     for (int chain = 0; chain < chainShares.length; chain++) {
       coldFractions[chain] *= isWarmingUp() || (rate > 0 && chainShares[chain] > 0) ? 0.88 : 1;
@@ -271,7 +281,8 @@ public final class SyntheticWorker {
         nanos / 1e9
             + (tasks.isEmpty() ? IDLE_LOAD : platform.baseLoad())
             + (isCoordinator ? COORDINATOR_LOAD : 0)
-            + Math.min(migrationCount, SyntheticCluster.MAX_MIGRATIONS_PER_WORKER) * COPY_LOAD;
+            + Math.min(migrationCount, SyntheticCluster.MAX_MIGRATIONS_PER_WORKER) * HANDOVER_LOAD
+            + seedLoad;
     // The compiler runs at a low priority.
     return cores / currentSpeed / coreCount + getCompilerLoad() / 4 + foreignLoad;
   }
@@ -290,7 +301,7 @@ public final class SyntheticWorker {
     double cacheMissFactor = 1 + Numerics.divideOrZero(cacheMissLoad, cacheMissLoad + chainLoad);
     return (records * chains.get(chain).executionNanos() * cacheMissFactor
             + slices * conditions.platform().sliceNanos())
-        * (1 + 1.5 * coldFractions[chain] + task.remoteReadFactor);
+        * (1 + 1.5 * coldFractions[chain] + task.cacheMissFactor);
   }
 
   /** Returns the local or the remote handoffs of this worker, per ingress record. */
