@@ -45,6 +45,19 @@ Each row is one run with correct answers, and 22 to 33 moves of source tasks. Fi
 The changes within a row were not measured alone. The last row shows no gain in latency, and its slowest moves coincided with stalls of the host. It was kept for its cost:
 the redirects take three intervals instead of seven, and source workers made about 15 further commits per move instead of about 27. That is an estimate, since the two runs had different placements.
 
+The commit with the second row's changes and the deferred checkpoint, `f5cf89e0`, also ran in turn with its parent on an otherwise idle 32-core machine. Eight workers had 200,000 positions/s and noise of gain 2,
+and one was drained for 4 s every 10 s. Every answer was correct. The host held the last two runs of the new build back, by 9 and 38 s of CPU waits against at most 1 s.
+
+| Three runs of 34 to 51 moves, ms | Before | After |
+| --- | --- | --- |
+| Pause: median | 67; 67; 66 | 40; 52; 44 |
+| Pause: longest | 259; 261; 228 | 141; 205; 90 |
+| A moved partition's latest alert: median | 404; 251; 299 | 201; 215; 218 |
+| The same: 90th percentile | 667; 424; 502 | 322; 400; 277 |
+| p99 of the worst window | 375; 250; 332 | 298; 723; 486 |
+
+So the moved partitions gained, but both builds had two late windows of twelve.
+
 The first 540 s of a full-size day on one-core VMs, with the preload, had all of these changes, and also new placement, scheduling and pacing. Of 930 moves, none paused for over 1 s, and the longest took 672 ms.
 Before, 101 of 1,126 did. From 300 s on, a moved partition's latest alert took 274 ms in the median and 501 ms at the 90th percentile, against 234 and 308 ms for another partition at the same time.
 
