@@ -12,7 +12,9 @@ import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.state.MapState;
 import dev.ebb.api.state.ValueState;
 import dev.ebb.cluster.TaskId;
+import dev.ebb.cluster.control.ControlMessage;
 import dev.ebb.cluster.io.Cancellable;
+import dev.ebb.cluster.metadata.Command;
 import dev.ebb.coordinator.ClusterStatus;
 import dev.ebb.coordinator.OperatorRequest;
 import dev.ebb.simulated.cluster.ClusterConfig;
@@ -27,6 +29,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -102,6 +105,22 @@ class TaskStandbyTest {
     simulation.runFor(Duration.ofSeconds(20));
 
     assertThat(cutCount.get()).isBetween(minCutCount, maxCutCount);
+  }
+
+  @Test
+  void postponesACutWhileTheWorkerIsBehind() {
+    startCluster(new ClusterConfig(1, false, 2, 1, true, 1 << 20, 2, 1, 1));
+
+    verifyPostponement(sent -> isStandbyMessage(sent, "Confirm"), Duration.ZERO);
+  }
+
+  @Test
+  void postponesACheckpointWhileTheWorkerIsBehind() {
+    startCluster(new ClusterConfig(1, false, 2, 1, true, 1 << 20, 2, 1, 1).withoutStandbys(), 2);
+
+    verifyPostponement(
+        sent -> sent.message() instanceof ControlMessage.Submit(_, Command.CommitCheckpoints _),
+        Duration.ofMillis(3_400));
   }
 
   @Test
@@ -247,6 +266,23 @@ class TaskStandbyTest {
     assertThat(countBatchCalls(holder)).isPositive().isEqualTo(warmUpCallCount);
     owner.stop(Machine::crash);
     verifyOutputs();
+  }
+
+  /** Saturates the owner from {@code delay} after one message, so that the next becomes due. */
+  private void verifyPostponement(Predicate<Transmission> isPeriodicMessage, Duration delay) {
+    slowHost = getOwner().getMachine().getHost();
+    var messageCount = new AtomicInteger();
+    simulation.observeMessages(
+        sent -> messageCount.addAndGet(isPeriodicMessage.test(sent) ? 1 : 0));
+    cluster.waitUntil("a message is sent", () -> messageCount.get() == 1);
+    simulation.runFor(delay);
+
+    cluster.getLoop().schedulePeriodically(Duration.ofMillis(100), () -> sendBatch(55));
+    simulation.runFor(Duration.ofMillis(2_600));
+    assertThat(messageCount).hasValue(1);
+
+    simulation.runFor(Duration.ofSeconds(3));
+    assertThat(messageCount).hasValueGreaterThan(1);
   }
 
   private void startCluster(ClusterConfig config) {

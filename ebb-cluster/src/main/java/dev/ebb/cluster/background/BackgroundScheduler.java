@@ -97,6 +97,10 @@ public final class BackgroundScheduler implements AutoCloseable {
     foreground = supplier;
   }
 
+  public boolean hasRunnableTasks() {
+    return foreground.get() == Foreground.RUNNABLE;
+  }
+
   public TransferQueue getTransfers() {
     return transfers;
   }
@@ -184,7 +188,7 @@ public final class BackgroundScheduler implements AutoCloseable {
     if (stepsByDeadline.getFirst().deadlineNanos <= nowNanos) {
       return stepsByDeadline.getFirst();
     }
-    if (foreground.get() != Foreground.RUNNABLE) {
+    if (!hasRunnableTasks()) {
       return stepsByPriority.getFirst();
     }
     return nowNanos < reservedStartNanos

@@ -145,7 +145,7 @@ final class BlockFetcher {
       Fetch fetch = addFetch(extent, onContent);
       services.parallelAccess().runOnLoop(() -> startFetch(fetch));
     }
-    services.parallelAccess().runOnLoop(services.readBatcher()::startPreloads);
+    services.parallelAccess().runOnLoop(() -> services.readBatcher().startPreloads(this));
   }
 
   /**
@@ -210,7 +210,7 @@ final class BlockFetcher {
       fetch.preloads.add(preload);
       services
           .parallelAccess()
-          .runOnLoop(() -> services.readBatcher().delayPreload(() -> startFetch(fetch)));
+          .runOnLoop(() -> services.readBatcher().delayPreload(this, () -> startFetch(fetch)));
     } else if (existing != null && existing.preloads.size() < MAX_ACTIONS_PER_PRELOAD) {
       existing.preloads.add(preload);
     }

@@ -1,6 +1,7 @@
 package dev.ebb.state.engine;
 
 import dev.ebb.api.codec.Bytes;
+import dev.ebb.cluster.background.BackgroundScheduler;
 import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.state.storage.Background;
@@ -8,16 +9,20 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
 import java.util.function.Consumer;
 
 /**
  * Groups the block reads of all stores, because a wake-up costs a small VM more than a read. Reads
- * that no task waits for are delayed until others join them. Disk reads are collected from the page
- * cache, and only slow ones share a thread.
+ * that no task waits for are delayed until others join them, and until the wave has been processed.
+ * Disk reads are collected from the page cache, and only slow ones share a thread.
  */
 final class ReadBatcher {
-  private static final Duration MAX_PRELOAD_DELAY = Duration.ofMillis(100);
+  private static final Duration PRELOAD_DELAY = Duration.ofMillis(100);
+  private static final Duration MAX_PRELOAD_DELAY = Duration.ofMillis(300);
+  private static final Duration IDLE_POLL_DELAY = Duration.ofMillis(5);
   private static final Duration DISK_POLL_DELAY = Duration.ofMillis(1);
   private static final int MAX_THREAD_COUNT = 8;
   private static final int MAX_READS_PER_THREAD = 32;
@@ -26,28 +31,36 @@ final class ReadBatcher {
 
   private final EventLoop loop;
   private final Background background;
-  private final ArrayDeque<Runnable> preloads = new ArrayDeque<>();
+  private final BackgroundScheduler scheduler;
+  private final SequencedMap<BlockFetcher, List<Runnable>> preloadsByFetcher =
+      new LinkedHashMap<>();
   private final List<DiskRead> polledReads = new ArrayList<>();
   private final ArrayDeque<DiskRead> diskReads = new ArrayDeque<>();
   private Cancellable preloadTimer = () -> {};
   private int threadCount;
 
-  ReadBatcher(EventLoop loop, Background background) {
+  ReadBatcher(EventLoop loop, Background background, BackgroundScheduler scheduler) {
     this.loop = loop;
     this.background = background;
+    this.scheduler = scheduler;
   }
 
-  void delayPreload(Runnable start) {
-    preloads.add(start);
-    if (preloads.size() == 1) {
-      preloadTimer = background.schedule(MAX_PRELOAD_DELAY, this::startPreloads);
+  void delayPreload(BlockFetcher fetcher, Runnable start) {
+    if (preloadsByFetcher.isEmpty()) {
+      long deadlineNanos = loop.getNanoTime() + MAX_PRELOAD_DELAY.toNanos();
+      preloadTimer = background.schedule(PRELOAD_DELAY, () -> startPreloadsIfIdle(deadlineNanos));
     }
+    preloadsByFetcher.computeIfAbsent(fetcher, _ -> new ArrayList<>()).add(start);
   }
 
-  void startPreloads() {
-    preloadTimer.cancel();
-    while (!preloads.isEmpty()) {
-      preloads.remove().run();
+  /** Call it when the task of {@code fetcher} waits, as it may need these blocks next. */
+  void startPreloads(BlockFetcher fetcher) {
+    List<Runnable> preloads = preloadsByFetcher.remove(fetcher);
+    if (preloadsByFetcher.isEmpty()) {
+      preloadTimer.cancel();
+    }
+    if (preloads != null) {
+      preloads.forEach(Runnable::run);
     }
   }
 
@@ -57,6 +70,16 @@ final class ReadBatcher {
     polledReads.add(new DiskRead(extent, onRead, onDamaged));
     if (polledReads.size() == 1) {
       background.schedule(DISK_POLL_DELAY, this::pollPageCache);
+    }
+  }
+
+  private void startPreloadsIfIdle(long deadlineNanos) {
+    if (scheduler.hasRunnableTasks() && loop.getNanoTime() - deadlineNanos < 0) {
+      preloadTimer = background.schedule(IDLE_POLL_DELAY, () -> startPreloadsIfIdle(deadlineNanos));
+    } else {
+      while (!preloadsByFetcher.isEmpty()) {
+        startPreloads(preloadsByFetcher.firstEntry().getKey());
+      }
     }
   }
 

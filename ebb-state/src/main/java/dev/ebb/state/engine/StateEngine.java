@@ -110,7 +110,7 @@ public final class StateEngine implements AutoCloseable {
             objectStore,
             files,
             remoteReader,
-            new ReadBatcher(loop, background),
+            new ReadBatcher(loop, background, scheduler),
             new ReadBudget(loop, background, MemoryManager.getMaxReadBytes(maxRunBytes)),
             new IndexCache(loop, background, remoteReader, cache, indexLimits),
             new AsyncSemaphore(MAX_FLUSH_COUNT),

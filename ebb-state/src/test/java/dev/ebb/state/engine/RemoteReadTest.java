@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.cluster.Address;
 import dev.ebb.cluster.TaskId;
+import dev.ebb.cluster.background.BackgroundScheduler.Foreground;
 import dev.ebb.simulation.Simulation;
 import dev.ebb.state.RunFile;
 import dev.ebb.state.StateUnavailableException;
@@ -178,6 +179,22 @@ final class RemoteReadTest {
 
     client.assertRange(0, 100, VALUE_LENGTH);
 
+    assertThat(client.retryCount).isZero();
+  }
+
+  @Test
+  void preloadWaitsForRunnableTasksUpToItsDeadline() {
+    Node node = cluster.addNode(8 << 20);
+    StoreClient client = node.openInactive(TASK, 2, runs, null);
+    node.scheduler.setForeground(() -> Foreground.RUNNABLE);
+    long startBytes = simulation.getObjectStore().getReadBytes();
+    client.store.preload(encodeKey(0));
+
+    simulation.runFor(Duration.ofMillis(250));
+    assertThat(simulation.getObjectStore().getReadBytes()).isEqualTo(startBytes);
+
+    simulation.runFor(Duration.ofMillis(250));
+    client.assertRange(0, 1, VALUE_LENGTH);
     assertThat(client.retryCount).isZero();
   }
 

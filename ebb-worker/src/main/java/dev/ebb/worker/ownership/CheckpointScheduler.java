@@ -3,6 +3,7 @@ package dev.ebb.worker.ownership;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.background.BackgroundJob;
 import dev.ebb.cluster.background.BackgroundScheduler.Priority;
+import dev.ebb.worker.task.CatchUpGate;
 import dev.ebb.worker.task.ScanPacer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -45,6 +46,7 @@ final class CheckpointScheduler {
   private final WorkerServices worker;
   private final long maxIntervalNanos;
   private final BundleCollector collector;
+  private final CatchUpGate roundGate;
   private final List<TaskCheckpointer> checkpointers = new ArrayList<>();
   private final Set<TaskCheckpointer> awaitedTasks = new HashSet<>();
 
@@ -67,6 +69,7 @@ final class CheckpointScheduler {
   CheckpointScheduler(WorkerServices worker, Duration interval, Predicate<TaskId> isLocal) {
     this.worker = worker;
     maxIntervalNanos = interval.toNanos();
+    roundGate = worker.taskServices().scheduler().createCatchUpGate();
     collector = new BundleCollector(worker, isLocal);
     startNanos = worker.loop().getNanoTime();
     memberChangeNanos = startNanos;
@@ -153,7 +156,10 @@ final class CheckpointScheduler {
     }
     dueNanos =
         Math.clamp(checkpointers.size() * MIN_INTERVAL_NANOS_PER_TASK, dueNanos, maxIntervalNanos);
-    return canStart && nowNanos - startNanos >= intervalFactor * dueNanos;
+    // A backlog itself makes a round due, since it stops the cuts of the standbys.
+    long elapsedNanos = nowNanos - startNanos;
+    return roundGate.tryPass(canStart && elapsedNanos >= intervalFactor * dueNanos)
+        || (canStart && elapsedNanos >= maxIntervalNanos);
   }
 
   private void startRound(long nowNanos) {

@@ -9,6 +9,7 @@ import dev.ebb.cluster.io.Receiver;
 import dev.ebb.cluster.metadata.Member;
 import dev.ebb.worker.external.ExternalValueCache.KnownValue;
 import dev.ebb.worker.ownership.WorkerServices;
+import dev.ebb.worker.task.CatchUpGate;
 import dev.ebb.worker.task.ScanPacer;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -38,6 +39,7 @@ final class StandbyLink implements Receiver<StandbyMessage> {
   private final Set<StandbyFeed> busyFeeds = new LinkedHashSet<>();
   private final ArrayDeque<StandbyFeed> feedsToCut = new ArrayDeque<>();
   private final ScanPacer scans = new ScanPacer();
+  private final CatchUpGate cutGate;
   private final List<KnownValue> knownValues;
   private int sentValueCount;
   private long streamCount;
@@ -46,6 +48,7 @@ final class StandbyLink implements Receiver<StandbyMessage> {
 
   StandbyLink(WorkerServices worker, Member holder) {
     this.holder = holder.getIncarnation();
+    cutGate = worker.taskServices().scheduler().createCatchUpGate();
     knownValues = worker.taskServices().externalValues().getKnownValues();
     EventLoop loop = worker.loop();
     cutNanos = loop.getNanoTime() - loop.getRandom().nextLong(MAX_CUT_INTERVAL_NANOS);
@@ -101,7 +104,7 @@ final class StandbyLink implements Receiver<StandbyMessage> {
             >= (uncutExecutionNanos < CUT_EXECUTION_NANOS
                 ? MAX_CUT_INTERVAL_NANOS
                 : MIN_CUT_INTERVAL_NANOS);
-    if (isCutDue && feedsToCut.isEmpty()) {
+    if (cutGate.tryPass(isCutDue && feedsToCut.isEmpty())) {
       feedsToCut.addAll(feeds.values());
       cutNanos = nowNanos;
       uncutExecutionNanos = 0;

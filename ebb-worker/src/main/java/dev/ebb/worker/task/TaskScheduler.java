@@ -75,6 +75,11 @@ public final class TaskScheduler {
     }
   }
 
+  /** Returns a gate for one kind of periodic work. Ask it at ticks. */
+  public CatchUpGate createCatchUpGate() {
+    return new CatchUpGate(loop::getNanoTime, this::isBehind);
+  }
+
   public HandoverPriority getHandovers() {
     return handovers;
   }
@@ -111,6 +116,12 @@ public final class TaskScheduler {
       servingStartNanos = busyStartNanos;
       loop.execute(this::runTimeSlice);
     }
+  }
+
+  /** Returns whether tasks have been runnable for most of a flush interval, without a break. */
+  private boolean isBehind() {
+    return isScheduled
+        && loop.getNanoTime() - busyStartNanos > flushInterval.get().toNanos() * 3 / 4;
   }
 
   private void runTimeSlice() {
