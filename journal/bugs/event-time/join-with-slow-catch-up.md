@@ -18,3 +18,5 @@ Windows on the same topic pass an idle partition that much later. A parsed batch
 
 **What has no fix.** A producer that sends one small request at a time, and falls behind with every answer on time. A live feed at the rate of those requests sends the same bytes at the same times, for as long as one likes.
 The first needs a retention without bound, and the second a bounded one, so any rule is wrong for one of them. Only the producer knows of its backlog.
+
+Its lockstep with the answers is no evidence either. A closed-loop load generator has it without a backlog, and a partition sees only its own share of the requests. A longer retention for every such producer would cover a lag only up to that length.

@@ -115,6 +115,14 @@ public final class SendTimeTracker {
     }
   }
 
+  /**
+   * Returns the earliest time at which the producer may have sent what it has not delivered, or the
+   * largest long. Another partition can hold it back too, which only a right clock shows.
+   */
+  public long findBacklogStartMs(long producerId) {
+    return Math.min(producers.getHold().sendTimeMs(), producers.findRightClockTimeMs(producerId));
+  }
+
   public long getSendTimeMs() {
     return Math.min(limitToLastBatch(nowMs), findEarliestBacklogMs());
   }

@@ -10,7 +10,7 @@ import dev.ebb.runtime.keyed.TaskValue;
 import dev.ebb.runtime.watermark.Watermark;
 import java.util.Collection;
 
-/** Confirms up to which time a partition is complete, for the joins that read it. */
+/** Confirms up to which time a partition is complete, for the joins and deduplications after it. */
 final class InputConfirmation implements PartitionSource {
   static final String TABLE_PREFIX = "input-confirmation/";
 
@@ -62,6 +62,11 @@ final class InputConfirmation implements PartitionSource {
           Math.min(confirmedTimeMs, SourceTable.toConfirmedTimeMs(source.caughtUpTimeMs()));
     }
     return Watermark.ofConfirmation(confirmedTimeMs);
+  }
+
+  @Override
+  public long findBacklogStartMs(long producerId) {
+    return producers.findBacklogStartMs(producerId);
   }
 
   @Override

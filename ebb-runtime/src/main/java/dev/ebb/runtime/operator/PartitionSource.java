@@ -9,4 +9,7 @@ interface PartitionSource extends WatermarkSource {
 
   /** Stores the progress, which can be too large to store after each batch. */
   void finishBlock();
+
+  /** See {@link dev.ebb.runtime.eventtime.SendTimeTracker#findBacklogStartMs}. */
+  long findBacklogStartMs(long producerId);
 }

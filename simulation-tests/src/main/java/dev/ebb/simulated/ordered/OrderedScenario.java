@@ -175,7 +175,8 @@ public final class OrderedScenario {
   private void reshardCluster() throws IOException, InterruptedException {
     faults.repairAll();
     nextCallDuration = Duration.ZERO;
-    long stopTimeMs = cluster.getLoop().getWallTimeMs() + 1;
+    // No duplicate is withheld from a cluster that has had its original.
+    long stopTimeMs = (cluster.getLoop().getWallTimeMs() / 1000 + 1) * 1000;
     feeds.setStopTime(stopTimeMs);
     waitForFeeds(() -> feeds.hasSentAllBefore(stopTimeMs) && feeds.isFullyAcknowledged());
     cluster.waitForStatus("all tasks run", ClusterStatus::isReady);
