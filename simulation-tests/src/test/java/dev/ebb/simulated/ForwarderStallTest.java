@@ -40,7 +40,7 @@ class ForwarderStallTest {
   private static final TopicDescriptor INPUT = new TopicDescriptor("times", true, 1);
   private static final Duration SEND_INTERVAL = Duration.ofMillis(100);
 
-  private final Simulation simulation = new Simulation(1);
+  private Simulation simulation;
   private SimulatedCluster cluster;
   private NumberClient consumer;
   private Machine machine;
@@ -50,14 +50,19 @@ class ForwarderStallTest {
 
   @BeforeEach
   void startCluster() {
+    startCluster(Duration.ofSeconds(1), Duration.ofMillis(200));
+  }
+
+  private void startCluster(Duration maxDisorder, Duration windowSize) {
+    simulation = new Simulation(1);
     var pipeline = new Pipeline();
     var counts =
         pipeline
             .readFrom(INPUT.name())
             .map("parse", NumberClient::toNumber, Codecs.LONG)
-            .trackEventTime("time", timeMs -> timeMs, Duration.ofSeconds(1), Duration.ofSeconds(5))
+            .trackEventTime("time", timeMs -> timeMs, maxDisorder, Duration.ofSeconds(5))
             .keyBy(_ -> 0L, KeyType.LONG)
-            .window(Windows.tumbling(Duration.ofMillis(200)), timeMs -> timeMs)
+            .window(Windows.tumbling(windowSize), timeMs -> timeMs)
             .sendLateTo(LATE)
             .aggregate("count", _ -> 1L, Long::sum, Codecs.LONG);
     counts.sinkTo("results", result -> NumberClient.toMessage(result.window().endMs()));
@@ -84,6 +89,21 @@ class ForwarderStallTest {
     endFault.run();
     // The producer's backoff.
     simulation.runFor(Duration.ofSeconds(fault.equals("slow request") ? 1 : 10));
+
+    assertBacklogIsInTime();
+  }
+
+  /** The detection time depends on when the forwarder pauses between two polls. */
+  @ParameterizedTest(name = "after {0} ms")
+  @ValueSource(longs = {90, 190})
+  void makesNoRecordLateWithSmallDisorder(long offsetMs) {
+    startCluster(Duration.ofMillis(100), Duration.ofMillis(10));
+    streamRecords();
+    simulation.runFor(Duration.ofMillis(offsetMs));
+    producer.isBlocked = true;
+    machine.pause();
+    simulation.runFor(Duration.ofSeconds(1));
+    machine.resume();
 
     assertBacklogIsInTime();
   }

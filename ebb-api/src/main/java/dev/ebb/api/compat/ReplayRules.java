@@ -207,6 +207,9 @@ public enum ReplayRules {
   /** Each refusal or delay of a producer's first batch holds the watermark at a later time. */
   FORGOTTEN_NEW_PRODUCERS(Revision.V4),
 
+  /** The watermark passes a forwarded producer before the failure of its forwarder can show. */
+  UNAWAITED_FORWARDERS(Revision.V4),
+
   /** A deduplication goes by the task's time, also for records that the cluster has held back. */
   DEDUPLICATION_BY_TASK_TIME(Revision.V4),
 

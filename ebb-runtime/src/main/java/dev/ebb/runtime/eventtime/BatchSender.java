@@ -22,7 +22,11 @@ public sealed interface BatchSender permits SourceReport, BatchSender.Producer {
    * @param activeDurationMs the span of the batch's timestamps, less the longest gap between them
    */
   record Producer(
-      long id, long timestampMs, long activeDurationMs, @Since(Revision.V5) int recordCount)
+      long id,
+      long timestampMs,
+      long activeDurationMs,
+      @Since(Revision.V5) int recordCount,
+      @Since(Revision.V5) boolean isForwarded)
       implements BatchSender {
     /** The id of the test driver, which no network fault can cut off. */
     public static final long IN_PROCESS_ID = -1;
@@ -30,14 +34,19 @@ public sealed interface BatchSender permits SourceReport, BatchSender.Producer {
     /** This id and all higher ones stand for connections. */
     public static final long MIN_CONNECTION_ID = Long.MAX_VALUE - 0xffff_ffffL;
 
-    /** From level 5 on, the record count follows. */
+    /** From level 5 on, the record count and {@code isForwarded} follow. */
     private static final Codec<Producer> CODEC = new RevisionCodec<>(Producer.class, Revision.V4);
 
     /** A report starts with its source's id, which is never this one. */
     private static final long MARKER = -1;
 
+    /** Describes a batch that has come directly. */
+    public Producer(long id, long timestampMs, long activeDurationMs, int recordCount) {
+      this(id, timestampMs, activeDurationMs, recordCount, /* isForwarded= */ false);
+    }
+
     /** Describes a batch of the non-empty {@code messages}. */
-    public static Producer of(long id, List<Message> messages) {
+    public static Producer of(long id, boolean isForwarded, List<Message> messages) {
       long firstMs = messages.getFirst().timestampMs();
       long previousMs = firstMs;
       long latestMs = firstMs;
@@ -51,18 +60,25 @@ public sealed interface BatchSender permits SourceReport, BatchSender.Producer {
           id,
           ReplayRules.LAST_RECORD_TIMESTAMP.isActive() ? previousMs : latestMs,
           Math.max(0, previousMs - firstMs - maxGapMs),
-          messages.size());
+          messages.size(),
+          isForwarded);
     }
 
     @Override
     public Producer describePart(List<Message> messages) {
-      return of(id, messages);
+      return of(id, isForwarded, messages);
     }
 
     private static Producer decode(Decoder decoder) {
       Producer first = CODEC.decode(decoder);
-      int recordCount = decoder.getRemaining() > 0 ? Codecs.INT.decode(decoder) : 0;
-      return new Producer(first.id, first.timestampMs, first.activeDurationMs, recordCount);
+      return decoder.getRemaining() == 0
+          ? first
+          : new Producer(
+              first.id,
+              first.timestampMs,
+              first.activeDurationMs,
+              Codecs.INT.decode(decoder),
+              Codecs.BOOLEAN.decode(decoder));
     }
   }
 
@@ -94,6 +110,7 @@ public sealed interface BatchSender permits SourceReport, BatchSender.Producer {
         Producer.CODEC.encode(producer, encoder);
         if (!ReplayRules.ASSUMED_CATCH_UP_RATE.isActive()) {
           Codecs.INT.encode(producer.recordCount, encoder);
+          Codecs.BOOLEAN.encode(producer.isForwarded, encoder);
         }
       }
     }

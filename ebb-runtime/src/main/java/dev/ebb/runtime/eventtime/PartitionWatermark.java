@@ -170,6 +170,7 @@ public final class PartitionWatermark {
       isActive = true;
     }
     if (update.sender() instanceof BatchSender.Producer producer) {
+      producers.recordPath(producer);
       isActive |= producers.addBatch(producer.id(), times.getLatestMs(), getEventTimeMs());
     }
     if (isActive) {
@@ -178,7 +179,7 @@ public final class PartitionWatermark {
   }
 
   private Watermark createProducerWatermark() {
-    Hold hold = producers.getHold();
+    Hold hold = producers.getHold().mergeHold(producers.getForwarderHold());
     long timeMs =
         Math.min(
             getEventTimeMs(), Math.min(hold.eventTimeMs(), oldShardClocks.getEarliestTimeMs()));

@@ -13,7 +13,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +42,9 @@ public final class ProducerTracker {
    */
   private static final long MAX_PARTITION_SPREAD_MS = 1000;
 
+  /** A block learns of a forwarder's failure, or of its slow request, within this time. */
+  private static final long FORWARDER_DETECTION_TIME_MS = 700;
+
   /** Rounding their deadlines bounds the number of holds. */
   private static final long DEADLINE_STEP_MS = 250;
 
@@ -56,6 +61,7 @@ public final class ProducerTracker {
    * @param earlierReconnectEndMs the same for earlier disconnections
    * @param hasSilentOwner whether the last block has prolonged the wait for unknown producers
    * @param waitsByNewId the producers whose first batch the task holds back
+   * @param forwardedIds the producers whose last batch has come through a forwarder
    */
   public record State(
       long offsetMs,
@@ -65,9 +71,19 @@ public final class ProducerTracker {
       Map<Long, ProducerClock> clocksById,
       Map<Long, Hold> holdsByEndMs,
       @Since(Revision.V5) boolean hasSilentOwner,
-      @Since(Revision.V5) Map<Long, Wait> waitsByNewId) {
+      @Since(Revision.V5) Map<Long, Wait> waitsByNewId,
+      @Since(Revision.V5) List<Long> forwardedIds) {
     public static final State INITIAL =
-        new State(UNSTARTED, 0, 0, 0, Map.of(), Map.of(), /* hasSilentOwner= */ false, Map.of());
+        new State(
+            UNSTARTED,
+            0,
+            0,
+            0,
+            Map.of(),
+            Map.of(),
+            /* hasSilentOwner= */ false,
+            Map.of(),
+            List.of());
 
     /**
      * Returns the state of a new shard, which stays at {@code eventTimeMs} while producers
@@ -94,7 +110,8 @@ public final class ProducerTracker {
           Map.of(),
           Map.of(MAX_BACKOFF_MS, hold),
           /* hasSilentOwner= */ false,
-          Map.of());
+          Map.of(),
+          List.of());
     }
   }
 
@@ -109,6 +126,7 @@ public final class ProducerTracker {
   private final NavigableMap<Long, Hold> holdsByEndMs;
 
   private final NavigableMap<Long, Wait> waitsByNewId;
+  private final Set<Long> forwardedIds;
 
   private long offsetMs;
   private long overflowEndMs;
@@ -128,6 +146,7 @@ public final class ProducerTracker {
     clocksById = new TreeMap<>(state.clocksById);
     holdsByEndMs = new TreeMap<>(state.holdsByEndMs);
     waitsByNewId = new TreeMap<>(state.waitsByNewId);
+    forwardedIds = new TreeSet<>(state.forwardedIds);
     offsetMs = state.offsetMs == UNSTARTED ? nowMs : state.offsetMs;
     overflowEndMs = state.overflowEndMs;
     reconnectEndMs = state.reconnectEndMs;
@@ -155,6 +174,7 @@ public final class ProducerTracker {
     clocksById.values().removeIf(clock -> availableMs >= clock.getExpiryMs());
     holdsByEndMs.headMap(availableMs, /* inclusive= */ true).clear();
     waitsByNewId.values().removeIf(wait -> availableMs >= wait.endMs);
+    forwardedIds.retainAll(clocksById.keySet());
     return new State(
         offsetMs,
         overflowEndMs,
@@ -163,7 +183,8 @@ public final class ProducerTracker {
         new LinkedHashMap<>(clocksById),
         new LinkedHashMap<>(holdsByEndMs),
         hadSilentOwner,
-        new LinkedHashMap<>(waitsByNewId));
+        new LinkedHashMap<>(waitsByNewId),
+        List.copyOf(forwardedIds));
   }
 
   public void advanceTime(long timeMs) {
@@ -242,6 +263,38 @@ public final class ProducerTracker {
     return previous.isAdvancedBy(batch, settings);
   }
 
+  /** Call it with each batch. */
+  void recordPath(BatchSender.Producer batch) {
+    if (batch.isForwarded() && !ReplayRules.UNAWAITED_FORWARDERS.isActive()) {
+      forwardedIds.add(batch.id());
+    } else {
+      forwardedIds.remove(batch.id());
+    }
+  }
+
+  /** Returns the limits for the active producers whose forwarders may have failed unnoticed. */
+  Hold getForwarderHold() {
+    long delayMs = getForwarderDelayMs();
+    if (delayMs <= 0) {
+      return Hold.NONE;
+    }
+    Hold merged = Hold.NONE;
+    for (long id : forwardedIds) {
+      ProducerClock clock = clocksById.get(id);
+      if (clock != null && getAvailableMs() < clock.getActiveEndMs()) {
+        merged =
+            merged.mergeHold(
+                new Hold(Math.max(clock.eventTimeMs(), nowMs - delayMs), nowMs - delayMs));
+      }
+    }
+    return merged;
+  }
+
+  /** Half of the disorder covers the detection. A producer with a higher lag has its own hold. */
+  private long getForwarderDelayMs() {
+    return FORWARDER_DETECTION_TIME_MS - settings.maxDisorder().toMillis() / 2;
+  }
+
   public Hold getHold() {
     long availableMs = getAvailableMs();
     Hold merged = mergeHoldsAfter(availableMs);
@@ -296,12 +349,16 @@ public final class ProducerTracker {
     return toTaskTimeMs(activeEndMs > availableMs ? Math.min(deadlineMs, activeEndMs) : deadlineMs);
   }
 
-  /** Also covers when a producer with a small lag stops holding {@code partitionTimeMs} back. */
+  /** Also covers when a current producer stops holding {@code partitionTimeMs} back. */
   long getUpdateTimeMs(long partitionTimeMs) {
+    long updateTimeMs = getUpdateTimeMs();
     long releaseTimeMs = partitionTimeMs + ProducerClock.MAX_CURRENT_LAG_MS;
-    return nowMs < releaseTimeMs && getHold().eventTimeMs() < partitionTimeMs
-        ? Math.min(releaseTimeMs, getUpdateTimeMs())
-        : getUpdateTimeMs();
+    if (nowMs < releaseTimeMs && getHold().eventTimeMs() < partitionTimeMs) {
+      updateTimeMs = Math.min(releaseTimeMs, updateTimeMs);
+    }
+    return getForwarderHold().eventTimeMs() < partitionTimeMs
+        ? Math.min(partitionTimeMs + getForwarderDelayMs(), updateTimeMs)
+        : updateTimeMs;
   }
 
   /** Clients and TCP double their backoffs, so the next attempt follows within twice the pause. */

@@ -105,6 +105,7 @@ public final class SendTimeTracker {
             ? SendClock.create(batch, estimateFirstSendTimeMs(), nowMs)
             : clock.addBatch(batch, nowMs));
     long timestampMs = batch.timestampMs() < 0 ? nowMs : Math.min(batch.timestampMs(), nowMs);
+    producers.recordPath(batch);
     producers.addBatch(batch.id(), timestampMs, nowMs);
     if (nowMs > lastBatchMs) {
       boolean isStreaming =
@@ -124,7 +125,9 @@ public final class SendTimeTracker {
   }
 
   public long getSendTimeMs() {
-    return Math.min(limitToLastBatch(nowMs), findEarliestBacklogMs());
+    return Math.min(
+        Math.min(limitToLastBatch(nowMs), producers.getForwarderHold().sendTimeMs()),
+        findEarliestBacklogMs());
   }
 
   /** See {@link ProducerTracker#getUpdateTimeMs}. */

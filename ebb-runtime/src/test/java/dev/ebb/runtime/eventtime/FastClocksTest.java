@@ -38,7 +38,10 @@ class FastClocksTest {
     List<Message> batch =
         List.of(new Message(null, null, List.of(), 9000), new Message(null, null, List.of(), 5));
 
-    assertThat(revision.call(() -> BatchSender.Producer.of(1, batch)).timestampMs())
+    assertThat(
+            revision
+                .call(() -> BatchSender.Producer.of(1, /* isForwarded= */ false, batch))
+                .timestampMs())
         .isEqualTo(ReplayRules.LAST_RECORD_TIMESTAMP.isActiveIn(revision) ? 5 : 9000);
   }
 

@@ -247,6 +247,24 @@ class PartitionWatermarkTest {
     assertHeldAt(moveTimeMs);
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"V4", "V5"})
+  void passesForwardedProducerOnlyAfterTheDetectionTime(Revision revision) {
+    long lagMs =
+        revision.call(
+            () -> {
+              partition.repeatEachSecond(3, () -> partition.sendForwardedBatch(2));
+              sendCurrentRecords(2, 1);
+              return partition.timeMs - partition.getWatermark().timeMs();
+            });
+    assertThat(lagMs).isEqualTo(ReplayRules.UNAWAITED_FORWARDERS.isActiveIn(revision) ? 0 : 700);
+
+    partition.advanceTime(lagMs);
+    assertThat(partition.getWatermark().timeMs()).isEqualTo(partition.timeMs - lagMs);
+    sendCurrentRecords(2, 1);
+    assertHeldAt(partition.timeMs);
+  }
+
   @Test
   void renewsWaitOfFailoverAtMoveToReturnedNode() {
     sendCurrentRecords(5, 1);

@@ -51,6 +51,11 @@ final class TestPartition {
         eventTimesMs);
   }
 
+  void sendForwardedBatch(long producerId) {
+    runBlock(
+        null, new BatchSender.Producer(producerId, timeMs, 0, 1, /* isForwarded= */ true), timeMs);
+  }
+
   void sendSourceBatch(long caughtUpTimeMs, long maxTimestampMs, long... eventTimesMs) {
     var report =
         new SourceReport(

@@ -1,7 +1,10 @@
 package dev.ebb.worker.format;
 
+import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
+import dev.ebb.api.compat.ReplayRules;
+import dev.ebb.api.compat.Revision;
 import dev.ebb.worker.topic.ProducerBatch;
 import dev.ebb.worker.topic.RecordFingerprint;
 import java.util.ArrayList;
@@ -14,7 +17,8 @@ import java.util.List;
 final class ProducedCodec {
   private ProducedCodec() {}
 
-  static void encodeBatches(List<Input.Produced> inputs, long blockTimeMs, Encoder encoder) {
+  static void encodeBatches(
+      List<Input.Produced> inputs, long blockTimeMs, Revision revision, Encoder encoder) {
     encoder.writeVarLong(inputs.size());
     long producerId = 0;
     for (Input.Produced input : inputs) {
@@ -30,10 +34,13 @@ final class ProducedCodec {
       encoder.writeSignedVarLong(blockTimeMs - batch.lastRecord().timestampMs());
       encoder.writeInt(batch.lastRecord().checksum());
       encoder.writeSignedVarLong(input.originTimeMs() - blockTimeMs);
+      if (hasForwardedFlag(revision)) {
+        Codecs.BOOLEAN.encode(input.isForwarded(), encoder);
+      }
     }
   }
 
-  static List<Input.Produced> decodeBatches(Decoder decoder, long blockTimeMs) {
+  static List<Input.Produced> decodeBatches(Decoder decoder, long blockTimeMs, Revision revision) {
     var inputs = new ArrayList<Input.Produced>();
     long producerId = 0;
     for (int count = decoder.readLength(); count > 0; count--) {
@@ -48,8 +55,16 @@ final class ProducedCodec {
               /* payload= */ decoder.readBytes(),
               /* sessionId= */ decoder.readSignedVarLong(),
               new RecordFingerprint(blockTimeMs - decoder.readSignedVarLong(), decoder.readInt()));
-      inputs.add(new Input.Produced(batch, blockTimeMs + decoder.readSignedVarLong()));
+      inputs.add(
+          new Input.Produced(
+              batch,
+              blockTimeMs + decoder.readSignedVarLong(),
+              hasForwardedFlag(revision) && Codecs.BOOLEAN.decode(decoder)));
     }
     return inputs;
+  }
+
+  private static boolean hasForwardedFlag(Revision revision) {
+    return !ReplayRules.UNAWAITED_FORWARDERS.isActiveIn(revision);
   }
 }

@@ -56,9 +56,10 @@ public final class BlockCompactor {
     var inputs = new ArrayList<Input>(block.inputs().size() + batches.size());
     long rawBytes = 0;
     for (Input input : block.inputs()) {
-      if (input instanceof Input.Produced(ProducerBatch batch, long originTimeMs)) {
+      if (input
+          instanceof Input.Produced(ProducerBatch batch, long originTimeMs, boolean isForwarded)) {
         rawBytes += batch.payload().length();
-        inputs.add(new Input.Produced(batch.removePayload(), originTimeMs));
+        inputs.add(new Input.Produced(batch.removePayload(), originTimeMs, isForwarded));
       } else if (!(input instanceof Input.BatchEnd
           || input instanceof Input.BatchLimit
           || input instanceof Input.Parsed)) {

@@ -252,7 +252,9 @@ public final class BlockReader {
           && executor.tracksProducers()
           && !decoded.isEmpty()
           && input instanceof Input.Produced produced) {
-        sender = BatchSender.Producer.of(produced.batch().getSenderId(), decoded);
+        sender =
+            BatchSender.Producer.of(
+                produced.batch().getSenderId(), produced.isForwarded(), decoded);
       }
       if (decodeObserver != null) {
         decodeObserver.accept(decoded.stream().mapToLong(BlockReader::estimateHeapBytes).sum());

@@ -116,7 +116,10 @@ final class Ingress {
     ProducerBatch logged =
         batch.withSession(Long.hashCode(batch.sessionId() + creationNanos), batch.lastRecord());
     var request =
-        new Request(new Input.Produced(logged, loop.getWallTimeMs()), loop.getNanoTime(), callback);
+        new Request(
+            new Input.Produced(logged, loop.getWallTimeMs(), forwarder != null),
+            loop.getNanoTime(),
+            callback);
     if (request.isFromOrdinaryProducer()) {
       forwardedProducers.recordBatch(logged.getSenderId(), batch.getSenderId(), forwarder);
     }
