@@ -24,11 +24,13 @@ A timestamp may be an event time, or come from a wrong clock. So a record also s
 | A partition knows whether it has held a record back. | In seed 5000000022 a duplicate passed. A producer that one partition blocks delivers old records to the healthy ones too, so a right clock's rising timestamps always count. |
 | The ids of an earlier release can expire by confirmations too. | Nothing asks for a confirmation of their deadlines, so they stayed, and dropped valid records. |
 | A timestamp is a send time if the partition has not confirmed it. | Found by reading. A join's clock takes a delayed feed for a backlog, so a record and its duplicate could be judged differently without any fault. |
+| Ids can expire by the same confirmations as a join's records. | Those stand still for a producer that is always blocked. In the closed-loop benchmark the ids piled up, and a record cost 6.6 to 7.1 µs instead of 3.1 to 4.1. A topic that feeds no join now confirms by its timestamps alone. |
 | Seed 5000000034 showed a fault of this change. | It was [an earlier bug](new-producer-held-back.md) of the windows. |
 | So did seed 5000000035. | Its feeds stopped within a second for a backup, and sent the rest of that second 147 s later. The stage had rightly forgotten the original. The feeds now stop between two seconds. |
 
 **Cost.** A pipeline that deduplicates exchanges confirmations, and runs each producer's batch by itself. A handoff on the way has eight more bytes, and so has an id. After an upgrade, a new id costs a second lookup.
-After a failover, ids stay for up to 72 s longer. A producer whose timestamps have been current, and then rise behind its clock, is deduplicated by those.
+`ebb bench records --stage deduplicate --warm-up 20s --duration 6s` took 5.1 to 6.4 µs of CPU per record, against 3.1 to 4.1 before: three runs each, on three CPUs of a shared machine, not alternated.
+Its producers queue for a second or two, so its ids stay for 7 s instead of 4. After a failover, ids stay for up to 72 s longer. A producer whose timestamps have been current, and then rise behind its clock, is deduplicated by those.
 
 ## What is left
 

@@ -125,9 +125,15 @@ public final class SendTimeTracker {
   }
 
   public long getSendTimeMs() {
-    return Math.min(
-        Math.min(limitToLastBatch(nowMs), producers.getForwarderHold().sendTimeMs()),
-        findEarliestBacklogMs());
+    return Math.min(getTimeBeforeFaultsMs(), findEarliestBacklogMs());
+  }
+
+  /**
+   * Like {@link #getSendTimeMs}, but by the timestamps alone. Those of a blocked producer keep
+   * rising, so this time also advances under a lasting overload.
+   */
+  public long getTimestampMs() {
+    return Math.min(getTimeBeforeFaultsMs(), producers.getHold().sendTimeMs());
   }
 
   /** See {@link ProducerTracker#getUpdateTimeMs}. */
@@ -147,6 +153,11 @@ public final class SendTimeTracker {
                   : nowMs - clock.getLagMs(nowMs));
     }
     return sendTimeMs;
+  }
+
+  /** Returns a time that precedes any fault which is still undetected. */
+  private long getTimeBeforeFaultsMs() {
+    return Math.min(limitToLastBatch(nowMs), producers.getForwarderHold().sendTimeMs());
   }
 
   private long limitToLastBatch(long timeMs) {

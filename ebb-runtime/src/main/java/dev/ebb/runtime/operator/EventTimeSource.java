@@ -45,7 +45,10 @@ final class EventTimeSource implements PartitionSource {
         new TaskValue<>(chain.state, TABLE_PREFIX + stage.name(), CODEC, PartitionProgress.INITIAL);
     joinInput =
         WatermarkPaths.leadsTo(stage, chain.topology.graph(), chain::expiresByConfirmation)
-            ? new InputConfirmation(chain, stage.name())
+            ? new InputConfirmation(
+                chain,
+                stage.name(),
+                WatermarkPaths.leadsTo(stage, chain.topology.graph(), Stage::isJoin))
             : null;
     partition = new PartitionWatermark(settings, PartitionProgress.INITIAL, chain.timeMs);
   }

@@ -63,7 +63,7 @@ sealed class StageWatermark permits ReplayedStageWatermark {
             ? new TaskValue<>(
                 chain.state, CONFIRMED_TABLE_PREFIX + operator.stage.name(), Codecs.BOOLEAN, false)
             : null;
-    source = createSource(chain, operator, earlierTimerOperators);
+    source = createSource(chain, operator, outgoingEdges, earlierTimerOperators);
     readerIndexes =
         source instanceof EventTimeSource
             ? listReaders(operator.stage, chain.topology.graph())
@@ -177,12 +177,19 @@ sealed class StageWatermark permits ReplayedStageWatermark {
   }
 
   private static WatermarkSource createSource(
-      ChainContext chain, Operator operator, List<Operator> earlierTimerOperators) {
+      ChainContext chain,
+      Operator operator,
+      List<Edge> outgoingEdges,
+      List<Operator> earlierTimerOperators) {
     if (operator instanceof EventTimeOperator eventTime) {
       return eventTime.createWatermarkSource();
     }
     return operator.stage.isTopic()
-        ? new InputConfirmation(chain, /* tableSuffix= */ "")
+        ? new InputConfirmation(
+            chain,
+            /* tableSuffix= */ "",
+            /* feedsJoin= */ outgoingEdges.stream()
+                .anyMatch(chain.topology.graph()::carriesWatermarks))
         : new WatermarkMerger(chain, operator.stage, earlierTimerOperators);
   }
 
