@@ -11,6 +11,9 @@ public final class BackgroundJob {
   /** What a byte costs a small VM to read and send, or to receive and write. */
   public static final long TRANSFER_NANOS_PER_BYTE = 15;
 
+  /** The 5 MB/s that a transfer with a deadline gets, however small the budget is. */
+  public static final long MAX_NANOS_PER_BYTE = 200;
+
   /** A slower transfer would exceed the timeouts of its connection. */
   private static final Duration MAX_TRANSFER_PAUSE = Duration.ofMillis(500);
 

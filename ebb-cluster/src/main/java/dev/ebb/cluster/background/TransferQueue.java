@@ -14,9 +14,6 @@ import java.util.TreeSet;
  * starts.
  */
 public final class TransferQueue {
-  /** Guarantees 5 MB/s to all but prefetches, however small the background budget is. */
-  private static final long MAX_NANOS_PER_BYTE = 200;
-
   /** A request or a message costs as much as this many bytes. */
   private static final long OVERHEAD_BYTES = 16 << 10;
 
@@ -121,7 +118,9 @@ public final class TransferQueue {
     }
     boolean isPrefetch = waitingTransfers.getFirst().urgency == Urgency.PREFETCH;
     long deadlineNanos =
-        isPrefetch ? BackgroundJob.NO_DEADLINE : stepStartNanos + stepBytes * MAX_NANOS_PER_BYTE;
+        isPrefetch
+            ? BackgroundJob.NO_DEADLINE
+            : stepStartNanos + stepBytes * BackgroundJob.MAX_NANOS_PER_BYTE;
     Priority priority = isPrefetch ? Priority.PREFETCH : Priority.MIGRATION;
     nextStep = scheduler.submitStep(priority, deadlineNanos, /* costNanos= */ 0, this::runStep);
   }

@@ -18,7 +18,10 @@ import org.slf4j.LoggerFactory;
  */
 final class RetriedUpload {
   private static final Logger LOG = LoggerFactory.getLogger(RetriedUpload.class);
-  private static final Duration TIMEOUT = Duration.ofSeconds(2);
+  private static final long MIN_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
+
+  /** Bounds the wait of a deploy or a backup for the checkpoint's locks. */
+  private static final long MAX_TIMEOUT_NANOS = Duration.ofSeconds(6).toNanos();
 
   /**
    * An object to upload.
@@ -56,8 +59,13 @@ final class RetriedUpload {
     }
     BackgroundJob job = services.scheduler().createJob(Priority.CHECKPOINT);
     boolean hasBacklog = request.hasBacklog.getAsBoolean();
+    long timeoutNanos =
+        Math.clamp(
+            request.sizeBytes * BackgroundJob.MAX_NANOS_PER_BYTE,
+            MIN_TIMEOUT_NANOS,
+            MAX_TIMEOUT_NANOS);
     job.setDeadline(
-        hasBacklog ? Duration.ZERO : TIMEOUT,
+        Duration.ofNanos(hasBacklog ? 0 : timeoutNanos),
         request.sizeBytes * BackgroundJob.TRANSFER_NANOS_PER_BYTE);
     services
         .background()
