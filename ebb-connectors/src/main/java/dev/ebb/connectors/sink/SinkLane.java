@@ -47,6 +47,9 @@ final class SinkLane {
 
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
 
+  /** By then, a partition's successor has usually replaced its failed writer. */
+  private static final Duration FENCE_DELAY = Duration.ofSeconds(5);
+
   private record Session(SinkWriter writer, WriterClaims claims) {}
 
   private final SinkServices services;
@@ -114,6 +117,44 @@ final class SinkLane {
     assigned.clear();
     advance.requestRun();
     return stopped;
+  }
+
+  /**
+   * Call it when a worker has failed. Its open transaction blocks the target's readers and other
+   * takeovers, and its partitions may get no owner for long.
+   */
+  void fenceFailedWriters() {
+    if (services.sink() instanceof TransactionalSink sink) {
+      loop.schedule(
+          FENCE_DELAY,
+          () ->
+              loop.whenSucceeded(
+                  services.catalog().describeGroup(services.getGroupId()),
+                  group -> startFences(sink, group)));
+    }
+  }
+
+  private void startFences(TransactionalSink sink, GroupRecord group) {
+    String ownId = session == null ? null : session.claims.getWriterId();
+    List<SinkCursor> abandoned =
+        SinkCursor.decodeAll(group).values().stream()
+            .filter(
+                cursor ->
+                    cursor.writerId() != null
+                        && !cursor.writerId().equals(ownId)
+                        && !services.isInOtherLiveLane().test(cursor.writerId()))
+            .toList();
+    if (!abandoned.isEmpty() && !isStopping) {
+      // A failure needs no retry, since the takeover fences again.
+      var _ =
+          services
+              .calls()
+              .startCall(
+                  () -> {
+                    WriterClaims.fenceWriters(sink, abandoned);
+                    return sink;
+                  });
+    }
   }
 
   ConnectorRuntime.Progress takeProgress() {

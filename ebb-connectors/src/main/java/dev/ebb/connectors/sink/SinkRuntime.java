@@ -4,6 +4,7 @@ import dev.ebb.api.sink.Sink;
 import dev.ebb.api.sink.SinkContext;
 import dev.ebb.api.sink.SinkFactory;
 import dev.ebb.api.sink.TransactionalSink;
+import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.catalog.Connector;
 import dev.ebb.cluster.catalog.ConnectorChange;
 import dev.ebb.cluster.catalog.ConnectorDefinition;
@@ -29,6 +30,8 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Runs a sink on one worker: in one lane if it is transactional, and else in one per partition. */
 public final class SinkRuntime implements ConnectorRuntime {
@@ -42,6 +45,7 @@ public final class SinkRuntime implements ConnectorRuntime {
   private final Sink sink;
   private final Map<Integer, SinkLane> lanes = new HashMap<>();
   private final List<CompletableFuture<Void>> stoppingLanes = new ArrayList<>();
+  private Set<Incarnation> liveWorkers = Set.of();
 
   private SinkRuntime(ConnectorEnvironment environment, LoadedSettings settings, Sink sink) {
     this.environment = environment;
@@ -110,6 +114,11 @@ public final class SinkRuntime implements ConnectorRuntime {
           .computeIfAbsent(laneId, _ -> new SinkLane(createServices(connector)))
           .assignPartitions(topic, isShared ? partitions : Set.of(laneId));
     }
+    Set<Incarnation> previousWorkers = liveWorkers;
+    liveWorkers = streamLiveWorkers().map(Member::getIncarnation).collect(Collectors.toSet());
+    if (!liveWorkers.containsAll(previousWorkers)) {
+      lanes.values().forEach(SinkLane::fenceFailedWriters);
+    }
   }
 
   @Override
@@ -164,11 +173,12 @@ public final class SinkRuntime implements ConnectorRuntime {
   }
 
   private boolean isOnLiveWorker(String writerId) {
+    return streamLiveWorkers().anyMatch(member -> writerId.startsWith(getWriterPrefix(member)));
+  }
+
+  private Stream<Member> streamLiveWorkers() {
     return environment.control().getMembers().stream()
-        .anyMatch(
-            member ->
-                member.status() != Member.Status.FENCED
-                    && writerId.startsWith(getWriterPrefix(member)));
+        .filter(member -> member.status() != Member.Status.FENCED);
   }
 
   private static String getWriterPrefix(Member worker) {

@@ -12,7 +12,6 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,7 +22,6 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.ToLongBiFunction;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The partitions that the sink's group assigns to one writer. That alone keeps two writers from
@@ -61,9 +59,6 @@ final class WriterClaims {
   /** When each awaited partition was first found with another writer. */
   private final Map<SinkPartition, Long> waitStartNanos = new HashMap<>();
 
-  /** During a takeover, the partitions whose writers it has dealt with. */
-  private @Nullable Set<SinkPartition> takeoverPartitions;
-
   private boolean isAcquiring;
   private boolean isCommitting;
   private boolean isReleasing;
@@ -83,6 +78,10 @@ final class WriterClaims {
     return Collections.unmodifiableSet(storedCursors.keySet());
   }
 
+  String getWriterId() {
+    return writerId;
+  }
+
   boolean isEmpty() {
     return storedCursors.isEmpty() && !isAcquiring && !isCommitting;
   }
@@ -95,7 +94,6 @@ final class WriterClaims {
   /** Starts to acquire those of {@code assigned} that the writer lacks. */
   void acquirePartitions(Collection<SinkPartition> assigned) {
     if (isAcquiring) {
-      fenceFurtherWriters(assigned);
       return;
     }
     List<SinkPartition> missing =
@@ -184,59 +182,15 @@ final class WriterClaims {
               MAX_POLL_INTERVAL.toNanos());
       loop.schedule(Duration.ofNanos(delayNanos), this::finishAcquisition);
     } else if (services.sink() instanceof TransactionalSink sink) {
-      takeoverPartitions = new HashSet<>(abandoned.keySet());
       whenDone(
           services.calls().startCall(() -> takeOver(sink, abandoned)),
-          offsets -> {
-            takeoverPartitions = null;
-            claimPartitions(
-                abandoned,
-                (partition, _) -> Objects.requireNonNull(offsets.get(partition.getIndex())));
-          });
+          offsets ->
+              claimPartitions(
+                  abandoned,
+                  (partition, _) -> Objects.requireNonNull(offsets.get(partition.getIndex()))));
     } else {
       claimPartitions(abandoned, (_, cursor) -> cursor.offset());
     }
-  }
-
-  /** A takeover may wait for the open transaction of a writer that has failed since its start. */
-  private void fenceFurtherWriters(Collection<SinkPartition> assigned) {
-    Set<SinkPartition> known = takeoverPartitions;
-    if (known == null || !(services.sink() instanceof TransactionalSink sink)) {
-      return;
-    }
-    List<SinkPartition> added =
-        assigned.stream()
-            .filter(each -> !storedCursors.containsKey(each) && !known.contains(each))
-            .toList();
-    if (known.addAll(added)) {
-      whenDone(
-          services.catalog().describeGroup(services.getGroupId()),
-          group -> fenceFailedWriters(sink, SinkCursor.decodeAll(group), added));
-    }
-  }
-
-  private void fenceFailedWriters(
-      TransactionalSink sink,
-      Map<Integer, SinkCursor> cursorsByIndex,
-      List<SinkPartition> partitions) {
-    List<SinkCursor> abandoned =
-        partitions.stream()
-            .map(partition -> cursorsByIndex.getOrDefault(partition.getIndex(), SinkCursor.START))
-            .filter(
-                cursor ->
-                    cursor.writerId() != null
-                        && !cursor.writerId().equals(writerId)
-                        && !services.isInOtherLiveLane().test(cursor.writerId()))
-            .toList();
-    whenDone(
-        services
-            .calls()
-            .startCall(
-                () -> {
-                  fenceWriters(sink, abandoned);
-                  return sink;
-                }),
-        _ -> {});
   }
 
   /** This writer has a missing partition only while its release is pending. */

@@ -14,7 +14,6 @@ import dev.ebb.connectors.sink.FakeTarget.Kind;
 import dev.ebb.simulation.Machine;
 import dev.ebb.simulation.Simulation;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -325,27 +324,21 @@ class SinkLaneTest {
         .contains("RETRYING", "record 0:3", "status 409");
   }
 
-  /** Kafka lets a takeover read its offsets only after all open transactions have ended. */
   @Test
-  void fencesASecondFailedWriterWhileATakeoverWaits() {
+  void fencesOnlyAFailedWriterAlthoughItsPartitionHasNoOwner() {
     startSink(Kind.FENCING, false, List.of());
     List<Worker> workers = List.of(startWorker(), startWorker(), startWorker());
     for (int index = 0; index < workers.size(); index++) {
       workers.get(index).assignPartitions(Set.of(index));
     }
-    simulation.runFor(Duration.ofSeconds(1));
-    String secondWriterId = coordinators.readCursors().get(1).writerId();
+    simulation.runFor(SETTLING_TIME);
+    String failedWriterId = coordinators.readCursors().get(1).writerId();
 
-    workers.get(0).killMachine();
-    var delays = new ArrayDeque<>(List.of(Duration.ofMinutes(1)));
-    callDelays = () -> delays.isEmpty() ? Duration.ZERO : delays.remove();
-    workers.get(2).assignPartitions(Set.of(0, 2));
-    simulation.runFor(Duration.ofSeconds(1));
     workers.get(1).killMachine();
-    workers.get(2).assignPartitions(Set.of(0, 1, 2));
-    simulation.runFor(Duration.ofSeconds(1));
+    workers.get(2).lanes.values().forEach(SinkLane::fenceFailedWriters);
+    simulation.runFor(SETTLING_TIME);
 
-    assertThat(target.fencedWriterIds).containsExactly(secondWriterId);
+    assertThat(target.fencedWriterIds).containsExactly(failedWriterId);
   }
 
   @Test
