@@ -217,7 +217,7 @@ final class Leader implements Sessions.WorkerListener, AutoCloseable {
 
   StatusBuilder.LeaderView createView(boolean includesKeys) {
     var waits = new ArrayList<String>();
-    recovery.findStartupWait(createPolicy().minWorkers()).ifPresent(waits::add);
+    recovery.findStartupWait(createPolicy()).ifPresent(waits::add);
     waits.addAll(metadataRecovery.describeWaits());
     waits.addAll(detector.describeWaits());
     monitor.describeWait().ifPresent(waits::add);
@@ -368,7 +368,7 @@ final class Leader implements Sessions.WorkerListener, AutoCloseable {
   }
 
   private List<Ownership> listAssignableTasks() {
-    return recovery.listAssignableTasks(createPolicy().minWorkers());
+    return recovery.listAssignableTasks(createPolicy());
   }
 
   private void requestPlan() {

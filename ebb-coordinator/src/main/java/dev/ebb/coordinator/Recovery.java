@@ -15,6 +15,7 @@ import dev.ebb.coordinator.state.Membership;
 import dev.ebb.coordinator.state.OwnershipTable;
 import dev.ebb.coordinator.state.RecoveryState;
 import dev.ebb.planner.Plan;
+import dev.ebb.planner.ScalingPolicy;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -37,6 +38,9 @@ final class Recovery {
   /** Each worker that joins extends the wait to this, as a large cluster takes longer to start. */
   private static final Duration NEXT_JOIN_TIMEOUT = Duration.ofSeconds(5);
 
+  /** Workers that an operator starts together join a new cluster within this time of another. */
+  private static final Duration FIRST_START_JOIN_TIMEOUT = Duration.ofSeconds(2);
+
   private final EventLoop loop;
   private final Membership membership;
   private final OwnershipTable ownerships;
@@ -50,7 +54,9 @@ final class Recovery {
   private final List<Incarnation> workersAtElection;
   private final Set<TaskId> tasksBeingAssigned = new HashSet<>();
   private final Map<Route, Incarnation> preparedSuccessors = new HashMap<>();
+  private final Set<NodeId> expectedNodes = new HashSet<>();
   private long restartDeadlineNanos;
+  private long firstStartDeadlineNanos;
   private long maxWorkerCount;
   private boolean isClusterRunning;
 
@@ -76,6 +82,7 @@ final class Recovery {
     this.workersAtElection =
         membership.listRunningWorkers().stream().map(Member::getIncarnation).toList();
     this.restartDeadlineNanos = loop.getNanoTime() + RESTART_TIMEOUT.toNanos();
+    this.firstStartDeadlineNanos = loop.getNanoTime();
   }
 
   /** Returns whether the wait for the workers of a new or restarted cluster is over. */
@@ -84,8 +91,8 @@ final class Recovery {
   }
 
   /** Returns the tasks that can be assigned now. */
-  List<Ownership> listAssignableTasks(int minWorkers) {
-    if (findStartupWait(minWorkers).isPresent()) {
+  List<Ownership> listAssignableTasks(ScalingPolicy policy) {
+    if (findStartupWait(policy).isPresent()) {
       return List.of();
     }
     return ownerships.getRecords().stream()
@@ -222,7 +229,7 @@ final class Recovery {
    * Returns why no task is assigned yet. Without this wait, the first worker of a new or restarted
    * cluster would get all of them.
    */
-  Optional<String> findStartupWait(int minWorkers) {
+  Optional<String> findStartupWait(ScalingPolicy policy) {
     if (recoveryState.isPending()) {
       return Optional.of("the metadata is being recovered");
     }
@@ -230,7 +237,7 @@ final class Recovery {
       return Optional.empty();
     }
     boolean isFirstStart = ownerships.listRoutes().isEmpty();
-    int expectedCount = isFirstStart ? minWorkers : membership.getAllocatedNodes().size();
+    int expectedCount = isFirstStart ? policy.minWorkers() : membership.getAllocatedNodes().size();
     long workerCount =
         membership.listRunningWorkers().stream()
             .filter(member -> sessions.isConnected(member.getIncarnation()))
@@ -240,6 +247,10 @@ final class Recovery {
       restartDeadlineNanos =
           Math.max(restartDeadlineNanos, loop.getNanoTime() + NEXT_JOIN_TIMEOUT.toNanos());
     }
+    boolean mayMoreJoin = isFirstStart && expectsFurtherJoins();
+    if (mayMoreJoin && workerCount >= expectedCount && workerCount < policy.maxWorkers()) {
+      return Optional.of("%d workers have joined, and more may follow".formatted(workerCount));
+    }
     boolean isRestartOver =
         workersAtElection.stream().anyMatch(sessions::isConnected)
             || loop.getNanoTime() - restartDeadlineNanos >= 0;
@@ -247,5 +258,18 @@ final class Recovery {
     return isClusterRunning
         ? Optional.empty()
         : Optional.of("%d of %d workers have joined".formatted(workerCount, expectedCount));
+  }
+
+  /** Returns whether a worker has just joined that is no coordinator, and was not requested. */
+  private boolean expectsFurtherJoins() {
+    for (Member member : membership.getMembers()) {
+      if (expectedNodes.add(member.getNodeId())
+          && member.status() == Member.Status.ACTIVE
+          && !member.descriptor().isCoordinator()) {
+        firstStartDeadlineNanos = loop.getNanoTime() + FIRST_START_JOIN_TIMEOUT.toNanos();
+      }
+    }
+    expectedNodes.addAll(membership.getAllocatedNodes());
+    return loop.getNanoTime() - firstStartDeadlineNanos < 0;
   }
 }

@@ -38,6 +38,20 @@ class ScalingTest {
     assertThat(status.stateBytes()).isEqualTo(1000L * TestCluster.TASK_COUNT);
   }
 
+  @Test
+  void firstStartWaitsWhileFurtherWorkersJoinByThemselves() {
+    var cluster = new TestCluster(1, 1, 8, false);
+    for (int id = 3; id < 9; id++) {
+      cluster.startNode(id);
+      cluster.runForMillis(id == 3 ? 0 : 1000);
+    }
+
+    ClusterStatus status = cluster.waitForStatus(5, each -> each.tasks().unassigned() == 0);
+
+    assertThat(status.migrations().completed()).isZero();
+    assertThat(status.nodes()).filteredOn(node -> node.tasks() > 0).hasSize(6);
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
   void scalesOutAndInWithBoundedMigrations(long seed) {

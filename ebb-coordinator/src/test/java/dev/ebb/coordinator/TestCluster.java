@@ -47,8 +47,12 @@ final class TestCluster {
   private int leaderId;
 
   TestCluster(long seed, int workerCount, boolean hasStandbyPool) {
+    this(seed, workerCount, workerCount, hasStandbyPool);
+  }
+
+  TestCluster(long seed, int minWorkers, int maxWorkers, boolean hasStandbyPool) {
     this.simulation = new Simulation(seed);
-    this.config = new CoordinatorConfig(workerCount, workerCount, Duration.ofMillis(300));
+    this.config = new CoordinatorConfig(minWorkers, maxWorkers, Duration.ofMillis(300));
     this.hasStandbyPool = hasStandbyPool;
     consensus.addresses = listAddresses();
     for (int id = 0; id < COORDINATOR_COUNT; id++) {
