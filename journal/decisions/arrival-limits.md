@@ -25,3 +25,31 @@ The planner keeps the question of room, which needs its model. [The manual](../.
 | A release waits until the worker's standbys are replaced | No. It costs worker-seconds at every step of a descent, for a protection of seconds. |
 | Even out the total of standbys per worker | Only for small ones. Holding standbys took 0.8 to 1.4% of a worker's samples at the day's peak, and the oldest workers, which hold most, are those that stay. |
 
+## Runs on one machine
+
+Seven one-core workers on a shared 32-core AMD EPYC VM, with 200,000 trucks, 1.6 GB of state, caches of 384 MiB, 36 shards and the AOT cache. `ebb scale` went to 6, 5 and 7 workers, and then the worker with the most
+tasks was killed, and restarted. Each cell is the share of alerts over 300 ms in that phase, and the latest one. Each row is one run, with the verdict CORRECT. Other jobs shared the host.
+
+| Build | Positions/s; noise gain | 7 to 6 | 6 to 5 | 5 to 7 | The kill and the return |
+| --- | --- | --- | --- | --- | --- |
+| Before | 260,000; 2 | 0.8%; 0.5 s | 1.3%; 0.8 s | 6.4%; 7.9 s | 3.1%; 2.4 s |
+| Limits by size and load only | 260,000; 2 | 3.5%; 1.2 s | 1.9%; 0.8 s | 1.8%; 5.2 s | 4.0%; 2.7 s |
+| Those, and the rules for cold workers | 260,000; 2 | 5.4%; 0.7 s | 6.2%; 1.1 s | 2.6%; 1.4 s | 5.6%; 1.5 s |
+| Before | 340,000; 1 | 1.7%; 1.1 s | 0.4%; 0.6 s | 4.2%; 3.4 s | 8.7%; 6.9 s, at the return |
+| All of it, with the incremental optimizer, paced reads and the faster handover | 340,000; 1 | 0%; 0.3 s | 0.5%; 0.7 s | 0.04%; 0.4 s | 7.1%; 4.0 s, at the kill of the leader; no late window at the return |
+
+The first three rows differ only by this change. **It gained on scale-outs, and showed no gain on scale-ins.** At that noise, windows without any move were late too, most of all in the third run, whose CPUs were 0.73 busy against 0.64 in the second.
+The last row does not separate this change from the others. The placement of standbys was not measured by itself.
+
+## Wrong guesses
+
+- **That a load limit protects a new JVM.** Its first tasks are light when warm, so three arrived at once, and two more after a report that covered 0.2 s of them. The worker was then saturated for 7 s, and compiled for most of that time.
+  A chain's first task now arrives alone, and the next waits for a report of a whole second.
+- **That a warm-up of 9 s suffices.** Any waiting move ended it then, once after 0 records, although no source was over half busy. Only a busy source may end it now.
+- **That small tasks need no pause between them.** 25 of them in 3 s delayed all partitions, since every output passes those chains.
+- **That a move may count until it ends.** Four moves over a broken link blocked their target for 45 s in a simulation.
+
+## Not kept
+
+The planner's test of room counts a departure as done once it is planned, although the limits can delay it. Counting it until its end gave up to 17% more moves in the synthetic cluster, with the earlier optimizer, and no fewer late windows.
+

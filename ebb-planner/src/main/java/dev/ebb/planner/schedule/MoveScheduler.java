@@ -18,9 +18,9 @@ import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Paces the moves to each worker by their load, so that the number of tasks does not matter. A task
- * that is arriving is copied and may run cold code, so a worker takes further ones only while its
- * latest report leaves room for that.
+ * Selects the moves for which their targets have room. A task that is arriving is copied and may
+ * run cold code, so a worker takes further ones only while its latest report leaves room for that.
+ * The leader then starts them at the pace of its arrival limits.
  */
 public final class MoveScheduler {
   private MoveScheduler() {}
