@@ -41,6 +41,25 @@ tasks was killed, and restarted. Each cell is the share of alerts over 300 ms in
 The first three rows differ only by this change. **It gained on scale-outs, and showed no gain on scale-ins.** At that noise, windows without any move were late too, most of all in the third run, whose CPUs were 0.73 busy against 0.64 in the second.
 The last row does not separate this change from the others. The placement of standbys was not measured by itself.
 
+## On VMs
+
+These runs had all changes of this round up to then, so they do not separate this one either. Every answer was correct.
+
+| Run | Result | Change |
+| --- | --- | --- |
+| The day, up to its peak | No pause of 930 exceeded 1 s. From 13 workers to 4 at night, 158 moves made no window late. | |
+| The same night, on three workers | Only 114 to 130 of 180 tasks had a standby: a third of the workers was one seed at a time, and each took 7 s of idle time. | At least three seeds in the cluster |
+| The start of its ramp | Two of those three were saturated. One gave up a source task a second, to targets at a load of 0.3, since it sent its seeds at 5 to 15 MB/s. The planner chose moves without regard to finished seeds. | Moves to ready standbys go first |
+| 36 workers at 2,000,000/s and a load of 0.4; a power loss | The latest alert took 3.9 s instead of 6.6, and the worker's return made no window late. | |
+| The same run; a worker stalls, and is fenced | Two of its four tasks had one holder, and recovered in 4.2 and 5.4 s. The others took 0.9 and 2.9 s. | Large standbys also move between lightly loaded workers, to even out a replay |
+
+The three changes had not run on VMs when they were made.
+
+**The target of 2 s after a power loss is missed.** A silent worker is fenced after 2.1 s, and a source task alone on its holder then took up to 2.9 s to recover, of which its log and its execution were under 1 s.
+A chain on one worker fails over to JVMs that have never run it: four of them were saturated for 2 s on one machine.
+
+**Many moves of a scale-in still miss the standby:** 11 of 18 source tasks in the last run on one machine. After a scale-out, the standbys are on the former owners, and relocating one in advance costs the same seed as the miss.
+
 ## Wrong guesses
 
 - **That a load limit protects a new JVM.** Its first tasks are light when warm, so three arrived at once, and two more after a report that covered 0.2 s of them. The worker was then saturated for 7 s, and compiled for most of that time.

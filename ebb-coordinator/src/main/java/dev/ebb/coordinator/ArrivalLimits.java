@@ -53,6 +53,9 @@ final class ArrivalLimits {
   private static final double WORKERS_PER_SEED = 3;
   private static final double WORKERS_PER_RELOCATION = 16;
 
+  /** A seed takes seconds, and each worker of a small cluster has many standbys. */
+  private static final double MIN_SEED_CAPACITY = 3;
+
   /** The moves from a worker with a higher load are urgent, and it has absorbed no arrival. */
   private static final double BUSY_LOAD = 0.8;
 
@@ -218,7 +221,7 @@ final class ArrivalLimits {
     claims.add(new Claim(Kind.OUTBOUND_MOVES, owner, weights.move, SOURCE_CAPACITY * workerScale));
     if (hasLargeSeed) {
       // Standbys cannot use the further 1.
-      double capacity = clusterScale * (computeCapacity(WORKERS_PER_SEED) + 1);
+      double capacity = clusterScale * (computeSeedCapacity() + 1);
       claims.add(new Claim(Kind.CLUSTER_SEEDS, null, weights.seed, capacity));
     } else if (weights.handover > SMALL_WEIGHT) {
       double capacity = clusterScale * computeCapacity(WORKERS_PER_HANDOVER);
@@ -248,7 +251,8 @@ final class ArrivalLimits {
         new Claim(
             Kind.OUTBOUND_SEEDS, owner, isPreparation ? minWeight / 2 : weight, SOURCE_CAPACITY));
     if (isLarge && !isPreparation) {
-      double capacity = computeCapacity(isRelocation ? WORKERS_PER_RELOCATION : WORKERS_PER_SEED);
+      double capacity =
+          isRelocation ? computeCapacity(WORKERS_PER_RELOCATION) : computeSeedCapacity();
       claims.add(new Claim(Kind.CLUSTER_SEEDS, null, weight, capacity));
     }
     Absorption absorption = isLarge && !isPreparation ? Absorption.WARM : Absorption.NONE;
@@ -268,6 +272,10 @@ final class ArrivalLimits {
 
   private double computeCapacity(double workersPerArrival) {
     return Math.max(1, workerCount / workersPerArrival);
+  }
+
+  private double computeSeedCapacity() {
+    return Math.max(MIN_SEED_CAPACITY, computeCapacity(WORKERS_PER_SEED));
   }
 
   private double computeSeedWeight(Route route) {

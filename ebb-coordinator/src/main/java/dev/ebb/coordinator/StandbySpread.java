@@ -37,6 +37,9 @@ final class StandbySpread {
   /** Up to this load after a failover, a holder soon clears the backlog. */
   private static final double MAX_FAILOVER_LOAD = 0.85;
 
+  /** A worker that would stay below this load also has the idle time for an optional seed. */
+  private static final double LOW_FAILOVER_LOAD = 0.7;
+
   private static final double OVERLOAD_WEIGHT = 4;
 
   /** A smaller difference between two loads does not pay for a seed. */
@@ -109,8 +112,8 @@ final class StandbySpread {
 
   /**
    * Returns a holder that is worth another seed, or null. The standby on {@code current} must have
-   * been removed. A large one moves only to a more distant holder, or from one that a failover
-   * would overload.
+   * been removed. A large one moves only to a more distant holder, from one that a failover would
+   * overload, or to a lightly loaded host of its chain that would have much less to replay.
    */
   @Nullable Incarnation findBetterHolder(Task task, Incarnation current) {
     Candidate best = findBestCandidate(task, current);
@@ -127,12 +130,21 @@ final class StandbySpread {
         !best.isNew
             && predictFailoverLoad(task, holder)
                 > Math.max(bestLoad, MAX_FAILOVER_LOAD) + LOAD_MARGIN;
+    Candidate owner = candidatesByWorker.get(task.owner.incarnation());
+    boolean shortensReplay =
+        !best.isNew
+            && owner != null
+            && owner.load + LOAD_MARGIN <= LOW_FAILOVER_LOAD
+            && best.chains.contains(task.chain)
+            && bestLoad <= LOW_FAILOVER_LOAD
+            && getPairWork(task, holder) - getPairWork(task, best)
+                >= Math.max(LOAD_MARGIN, MIN_GAIN * task.work);
     boolean evensSpread =
         !task.isLarge
             && bestLoad <= MAX_FAILOVER_LOAD
             && computeSpreadCost(task, holder) - computeSpreadCost(task, best)
                 >= MIN_GAIN * (FIXED_COST + task.work) + FIXED_COST;
-    return relievesHolder || evensSpread ? best.getWorker() : null;
+    return relievesHolder || shortensReplay || evensSpread ? best.getWorker() : null;
   }
 
   private @Nullable Candidate findBestCandidate(Task task, @Nullable Incarnation excluded) {
@@ -173,8 +185,11 @@ final class StandbySpread {
 
   /** Returns the load of {@code candidate} with this task and its others of the same owner. */
   private double predictFailoverLoad(Task task, Candidate candidate) {
-    var pair = new Pair(task.owner.incarnation(), candidate.getWorker());
-    return candidate.load + (pairWork.getOrDefault(pair, 0.0) + task.work) / candidate.speed;
+    return candidate.load + (getPairWork(task, candidate) + task.work) / candidate.speed;
+  }
+
+  private double getPairWork(Task task, Candidate candidate) {
+    return pairWork.getOrDefault(new Pair(task.owner.incarnation(), candidate.getWorker()), 0.0);
   }
 
   private void adjustTotals(Task task, Incarnation holder, int sign) {

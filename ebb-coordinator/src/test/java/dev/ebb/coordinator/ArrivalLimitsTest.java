@@ -119,8 +119,17 @@ class ArrivalLimitsTest {
       assertThat(cluster.requests).extracting(Migrate::target).containsExactly(target);
       cluster.finishMoves();
     }
-    cluster.runSeconds(120);
+    cluster.runSeconds(9);
     assertThat(cluster.seeds).as("the seeds that follow the scale-out").isEmpty();
+
+    int seedCount = 0;
+    for (int second = 0; second < 300; second++) {
+      cluster.runSeconds(1);
+      assertThat(cluster.seeds).hasSizeLessThanOrEqualTo(1);
+      seedCount += cluster.seeds.size();
+      cluster.finishSeeds();
+    }
+    assertThat(seedCount).as("the relocations").isLessThanOrEqualTo(tasks.size());
   }
 
   @Test
@@ -165,7 +174,7 @@ class ArrivalLimitsTest {
     int seedCount = 0;
     for (int second = 0; second < 60; second++) {
       cluster.runSeconds(1);
-      assertThat(cluster.seeds.values()).hasSizeLessThanOrEqualTo(2).doesNotHaveDuplicates();
+      assertThat(cluster.seeds.values()).hasSizeLessThanOrEqualTo(3).doesNotHaveDuplicates();
       for (Route route : cluster.state.getOwnerships().listLiveRoutes()) {
         if (!cluster.seeds.containsKey(route.task())
             && cluster.migrations.findTarget(route.task()) == null) {
@@ -193,7 +202,8 @@ class ArrivalLimitsTest {
     assertThat(cluster.seeds).isEmpty();
 
     cluster.runSeconds(10);
-    assertThat(cluster.seeds).hasSize(1);
+    assertThat(cluster.seeds.values())
+        .containsExactlyInAnyOrder(cluster.getWorker(0), cluster.getWorker(1));
   }
 
   /** Plans to spread one worker's tasks over {@code targetCount} consecutive workers. */

@@ -25,7 +25,7 @@ class StandbySpreadTest {
     StandbySpread spread = createSpread(workers, 0.6, 0, 0, 0, 0);
 
     for (NodeDescriptor owner : workers) {
-      Map<Incarnation, Long> counts = placeStandbys(spread, createTask(owner, true), 6);
+      Map<Incarnation, Long> counts = placeStandbys(spread, createTask(owner), 6);
 
       assertThat(counts).hasSize(3).doesNotContainKey(owner.incarnation());
       assertThat(counts.values()).containsOnly(2L);
@@ -37,7 +37,7 @@ class StandbySpreadTest {
     List<NodeDescriptor> workers = createWorkers("a/1", "a/1", "a/2", "b/3");
     StandbySpread spread = createSpread(workers, 0.6, 0, 0, 1, 1);
     Incarnation otherZone = workers.get(3).incarnation();
-    StandbySpread.Task task = createTask(workers.getFirst(), true);
+    StandbySpread.Task task = createTask(workers.getFirst());
     placeStandbys(spread, task, 10);
 
     assertThat(spread.chooseHolder(task, null)).isEqualTo(otherZone);
@@ -50,7 +50,7 @@ class StandbySpreadTest {
     List<NodeDescriptor> workers = createWorkers("a", "a", "a", "a", "a", "a");
     StandbySpread spread = createSpread(workers, load, 0, 0, 0, 1, 1, 1);
 
-    Map<Incarnation, Long> counts = placeStandbys(spread, createTask(workers.getFirst(), true), 6);
+    Map<Incarnation, Long> counts = placeStandbys(spread, createTask(workers.getFirst()), 6);
 
     assertThat(counts)
         .hasSize(holderCount)
@@ -69,13 +69,19 @@ class StandbySpreadTest {
     assertThat(counts.values()).allMatch(count -> 0.65 + count * task.work() <= 0.85);
   }
 
-  @ParameterizedTest(name = "large: {0}, at the load {1}")
-  @CsvSource({"false, 0.3, 2", "true, 0.3, 0", "true, 0.6, 2"})
-  void relocatesALargeStandbyOnlyFromAHolderThatAFailoverWouldOverload(
-      boolean isLarge, double load, int expectedCount) {
+  @ParameterizedTest(name = "large: {0}, load {1}, work {2}")
+  @CsvSource({
+    "false, 0.3, 0.01, 2",
+    "true, 0.3, 0.01, 0",
+    "true, 0.3, 0.11, 2",
+    "true, 0.69, 0.04, 0",
+    "true, 0.69, 0.11, 2"
+  })
+  void relocatesALargeStandbyOnlyIfAFailoverGainsMuch(
+      boolean isLarge, double load, double work, int expectedCount) {
     List<NodeDescriptor> workers = createWorkers("a", "a", "a");
     StandbySpread spread = createSpread(workers, load, 0, 0, 0);
-    StandbySpread.Task task = createTask(workers.getFirst(), isLarge);
+    var task = new StandbySpread.Task(workers.getFirst(), 0, work, isLarge);
     Incarnation crowded = workers.get(1).incarnation();
     IntStream.range(0, 5).forEach(_ -> spread.addStandby(task, crowded));
 
@@ -102,7 +108,7 @@ class StandbySpreadTest {
             .toList();
     var spread = new StandbySpread(candidates, new Random(1));
 
-    assertThat(placeStandbys(spread, createTask(workers.getFirst(), true), 3))
+    assertThat(placeStandbys(spread, createTask(workers.getFirst()), 3))
         .containsOnlyKeys(workers.get(1).incarnation());
   }
 
@@ -110,12 +116,12 @@ class StandbySpreadTest {
   void choosesNothingForTheOnlyWorker() {
     List<NodeDescriptor> workers = createWorkers("a");
 
-    assertThat(createSpread(workers, 0, 0).chooseHolder(createTask(workers.getFirst(), true), null))
+    assertThat(createSpread(workers, 0, 0).chooseHolder(createTask(workers.getFirst()), null))
         .isNull();
   }
 
-  private static StandbySpread.Task createTask(NodeDescriptor owner, boolean isLarge) {
-    return new StandbySpread.Task(owner, 0, TASK_WORK, isLarge);
+  private static StandbySpread.Task createTask(NodeDescriptor owner) {
+    return new StandbySpread.Task(owner, 0, TASK_WORK, /* isLarge= */ true);
   }
 
   /** Returns the number of standbys by holder. */

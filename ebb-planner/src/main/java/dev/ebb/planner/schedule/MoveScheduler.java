@@ -109,8 +109,9 @@ public final class MoveScheduler {
   }
 
   /**
-   * Returns the tasks that are not on their intended workers, from the busiest sources first. Sinks
-   * come first, as in a packing, since a worker's first task decides its chain in the next one.
+   * Returns the tasks that are not on their intended workers, from the busiest sources first, and
+   * of those the ones whose standby is ready there. Sinks come next, as in a packing, since a
+   * worker's first task decides its chain in the next one.
    */
   private static List<TaskProfile> listMovingTasks(Placement present, Placement intended) {
     return intended.getBins().stream()
@@ -118,6 +119,8 @@ public final class MoveScheduler {
         .sorted(
             Comparator.<TaskProfile>comparingDouble(task -> predictSourceLoad(present, task))
                 .reversed()
+                .thenComparing(
+                    task -> !task.hasStandbyOn(Objects.requireNonNull(intended.findBin(task))))
                 .thenComparing(TaskProfile::id, Comparator.reverseOrder()))
         .toList();
   }
