@@ -57,6 +57,10 @@ class WatermarkStallTest {
   // The producer has one batch in flight, and writes to its partitions in turn.
   private int partitionCount = SHARD_COUNT;
   private long batchNumber;
+
+  /** Each batch has its number as its producer id, and those after this one continue its series. */
+  private long lastProducerId = Long.MAX_VALUE;
+
   private long eventTimeMs;
   private int partition;
 
@@ -261,6 +265,8 @@ class WatermarkStallTest {
   @Test
   void closesWindowsDuringFrequentMigrationsOfIdlePartitions() {
     startClusterWithIdleInputOnlyWorker();
+    // The active partition moves too, and rightly awaits the next batch of a redirected producer.
+    lastProducerId = batchNumber + 1;
 
     for (int step = 0; step < 10; step++) {
       cluster.scale(step % 2 == 0 ? 3 : 6);
@@ -471,7 +477,9 @@ class WatermarkStallTest {
             .mapToObj(index -> NumberClient.toMessage(timeMs - 10 * index))
             .toList();
     var payload = Bytes.wrap(SimulatedNode.BATCH_CODEC.toByteArray(messages));
-    var batch = new ProducerBatch(number, (short) 0, 0, KEY_COUNT, number, payload);
+    long producerId = Math.min(number, lastProducerId);
+    int baseSequence = (int) (number - producerId) * KEY_COUNT;
+    var batch = new ProducerBatch(producerId, (short) 0, baseSequence, KEY_COUNT, number, payload);
     for (SimulatedNode node : listWorkers()) {
       node.call(
           service ->
