@@ -67,6 +67,8 @@ A chain on one worker fails over to JVMs that have never run it: four of them we
 - **That a warm-up of 9 s suffices.** Any waiting move ended it then, once after 0 records, although no source was over half busy. Only a busy source may end it now.
 - **That small tasks need no pause between them.** 25 of them in 3 s delayed all partitions, since every output passes those chains.
 - **That a move may count until it ends.** Four moves over a broken link blocked their target for 45 s in a simulation.
+  That seed, 771000175, failed its check of progress: three new workers in turn were cut off from one node and fenced, and each failover renewed the windows' wait for producers. An arrival now counts for at most 15 s.
+  The seed passes since, but other commits have changed its course too, and such a series of failovers can still exceed the check's 90 s.
 
 ## Not kept
 
