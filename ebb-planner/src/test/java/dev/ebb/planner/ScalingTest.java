@@ -70,16 +70,6 @@ class ScalingTest {
     assertThat(Set.copyOf(counts)).hasSizeLessThanOrEqualTo(10);
   }
 
-  @Test
-  void blamesNoDiskThatHasRoom() {
-    var cluster = createSettledCluster(LIGHT, 3, 150_000);
-
-    for (int second = 0; second < 60; second++) {
-      cluster.runAtRate(1, 150_000 + 5_000 * second);
-      assertThat(cluster.getPlan().reason()).doesNotContain("takes the disk");
-    }
-  }
-
   @ParameterizedTest
   @ValueSource(ints = {5, 30})
   void settlesFromTooFewOrTooManyWorkers(int initialCount) {

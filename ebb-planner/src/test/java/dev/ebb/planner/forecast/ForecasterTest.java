@@ -146,7 +146,7 @@ class ForecasterTest {
 
   @Test
   void takesTheStartOfAProducerForNoRamp() {
-    assertThat(listForecasts(90, 0.01, second -> Math.clamp(1_000L * (second - 20), 0, 7_000)))
+    assertThat(listForecasts(90, 0.01, second -> Math.clamp(1_000L * (second - 3), 0, 7_000)))
         .filteredOn(ForecasterTest::isRamp)
         .isEmpty();
   }
