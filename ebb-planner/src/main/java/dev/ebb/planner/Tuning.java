@@ -44,11 +44,14 @@ public final class Tuning {
    */
   public static final double NOISE_HEADROOM = 5;
 
+  /** Above this variation, machines also stall, and the headroom grows with its square. */
+  public static final double MAX_QUIET_VARIATION = 0.085;
+
   /** A worker whose load stays above this is as late as a saturated one. */
   public static final double MAX_LOAD = 0.92;
 
   /** Below this, a worker's fixed cost leaves so little room that further workers hardly help. */
-  public static final double MIN_TARGET_LOAD = 0.65;
+  public static final double MIN_TARGET_LOAD = 0.6;
 
   /** Above this, a garbage collection or a checkpoint makes outputs late on a quiet machine too. */
   public static final double MAX_TARGET_LOAD = 0.8;
@@ -161,6 +164,15 @@ public final class Tuning {
    * high one, so a step that the rate allows can still saturate the remaining workers.
    */
   public static final double MAX_STEP_FRACTION = 0.5;
+
+  /**
+   * The cores that a scale-in leaves free below {@link #MAX_TARGET_LOAD}, if the state exceeds the
+   * memory. They carry the start of a ramp, and the transfers to its first workers.
+   */
+  public static final double RESERVED_CORES = 1.8;
+
+  /** The most workers that this reserve keeps. The headroom of more is nearly as large. */
+  public static final int MAX_RESERVE_COUNT = 5;
 
   /** Fewer workers must have sufficed for this long. */
   public static final double SCALE_IN_SECONDS = 5;

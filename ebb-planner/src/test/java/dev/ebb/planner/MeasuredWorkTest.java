@@ -92,7 +92,7 @@ class MeasuredWorkTest {
   @Test
   void measuresTheRateDespiteWrongTimestamps() {
     var random = new Random(1);
-    cluster.setLoad(0, 1_560, 1e-3);
+    cluster.setLoad(0, 1_680, 1e-3);
     cluster
         .listShards(0)
         .forEach(shard -> shard.toTimestampMs = timeMs -> timeMs + random.nextInt(3_600_000));
@@ -101,7 +101,7 @@ class MeasuredWorkTest {
     assertThat(cluster.runSeconds(60))
         .allSatisfy(
             plan ->
-                assertThat(plan.explanation().inputRate()).isCloseTo(1_560, withinPercentage(5)));
+                assertThat(plan.explanation().inputRate()).isCloseTo(1_680, withinPercentage(5)));
   }
 
   @ParameterizedTest

@@ -66,10 +66,10 @@ class MoveCountTest {
 
   @Test
   void movesOnlyTheTasksOfAReleasedWorkerAndMostToTheirStandbys() {
-    var cluster = createFixedCluster(12, 900_000);
+    var cluster = createFixedCluster(12, 700_000);
     cluster.policy = createPolicy(11, 11);
 
-    List<Run.Move> moves = cluster.runAtRate(60, 900_000).listMoves();
+    List<Run.Move> moves = cluster.runAtRate(60, 700_000).listMoves();
 
     assertThat(moves).map(Run.Move::source).doesNotContainAnyElementsOf(cluster.workers.keySet());
     assertThat(moves).filteredOn(Run.Move::hadStandby).hasSizeGreaterThan(moves.size() / 2);

@@ -32,16 +32,16 @@ class ScalingTest {
 
     assertThat(run.sumCoreHours()).isLessThan(3.4);
     assertThat(run.countLateWindows()).isZero();
-    assertThat(run.getFinalWorkerCount()).isEqualTo(3);
+    assertThat(run.getFinalWorkerCount()).isEqualTo(4);
   }
 
   @Test
   void runsTheDayWithinItsBudgetAndTheLatencyLimitOnSharedVms() {
     Run run = runDay(Platform.LOW_OVERHEAD);
 
-    assertThat(run.sumCoreHours()).isLessThan(3.4);
+    assertThat(run.sumCoreHours()).isLessThan(3.7);
     assertThat(run.countLateWindows()).isLessThanOrEqualTo(1);
-    assertThat(run.getFinalWorkerCount()).isEqualTo(3);
+    assertThat(run.getFinalWorkerCount()).isEqualTo(4);
   }
 
   /** A slow second of a worker that is being seeded makes a window late in one day of three. */
@@ -120,7 +120,9 @@ class ScalingTest {
     var cluster = createSettledCluster(HEAVY, 12, 100_000);
     cluster.workload = Workload.createFleet(72, 1_600, 1L << 30);
 
-    assertThat(cluster.runAtRate(60, 100_000).getFinalWorkerCount()).isEqualTo(3);
+    cluster.runAtRate(60, 100_000);
+
+    assertThat(cluster.getPlan().workerCount()).isEqualTo(3);
   }
 
   @Test
@@ -221,6 +223,14 @@ class ScalingTest {
     cluster.runAtRate(400, 1_200_000);
 
     assertThat(cluster.workers).doesNotContainKey(slowNode);
+  }
+
+  @Test
+  void keepsAReserveOnlyForStateThatExceedsTheMemory() {
+    Workload cached = Workload.createFleet(72, 1_600, 1L << 30);
+
+    assertThat(createSettledCluster(LIGHT, 6, 200_000).getPlan().workerCount()).isBetween(4, 5);
+    assertThat(createSettledCluster(cached, 6, 200_000).getPlan().workerCount()).isEqualTo(3);
   }
 
   @Test

@@ -29,8 +29,9 @@ final class NoiseEstimator {
 
   /** Returns the highest mean load that does not saturate a worker in its slow seconds. */
   double computeMaxLoad() {
+    double meanVariation = variation.computeMean(INITIAL_VARIATION);
+    double tailFactor = Math.max(1, meanVariation / Tuning.MAX_QUIET_VARIATION);
     return Math.max(
-        Tuning.MIN_TARGET_LOAD,
-        1 / (1 + Tuning.NOISE_HEADROOM * variation.computeMean(INITIAL_VARIATION)));
+        Tuning.MIN_TARGET_LOAD, 1 / (1 + Tuning.NOISE_HEADROOM * tailFactor * meanVariation));
   }
 }

@@ -1,6 +1,8 @@
 package dev.ebb.planner.optimize;
 
+import dev.ebb.planner.Numerics;
 import dev.ebb.planner.Tuning;
+import dev.ebb.planner.WorkerSlot;
 import dev.ebb.planner.forecast.BurstForecaster;
 import dev.ebb.planner.forecast.Forecast;
 import dev.ebb.planner.model.Placement;
@@ -98,6 +100,9 @@ final class CountController {
         Math.max(
             problem.minCount(),
             Math.max(bursts.keptCount(), scaleInGuard.computeMinCount(problem)));
+    while (minCount < Tuning.MAX_RESERVE_COUNT && !hasReserve(problem, sized, minCount)) {
+      minCount++;
+    }
     if (workerCount <= minCount || !problem.mayScaleIn() || problem.isMoving()) {
       surplusSeconds = Math.max(0, surplusSeconds - problem.elapsedSeconds());
       return Optional.empty();
@@ -120,6 +125,18 @@ final class CountController {
         : selectNarrowScaleIn(problem, workerCount, sized);
   }
 
+  /** Returns whether {@code count} workers could scale out again in time. */
+  private static boolean hasReserve(Optimizer.Problem problem, Placement sized, int count) {
+    double memoryBytes =
+        Numerics.computeMedian(
+            problem.snapshot().workers().stream().mapToDouble(WorkerSlot::memoryBytes));
+    long stateBytes =
+        sized.getTasks().stream().mapToLong(task -> task.footprint().liveBytes()).sum();
+    double freeLoad = Tuning.MAX_TARGET_LOAD - sized.predictMeanLoad(count);
+    return stateBytes <= count * memoryBytes
+        || count * sized.createTypicalMachine().speed() * freeLoad >= Tuning.RESERVED_CORES;
+  }
+
   /** Returns whether {@code scaleIn} releases a worker, and makes none too busy for any machine. */
   private static boolean isSafe(Candidate scaleIn, Placement sized) {
     return scaleIn.after().countBins() < scaleIn.before().countBins()
@@ -130,12 +147,12 @@ final class CountController {
 
   /**
    * In a small cluster, the margin can cost a fifth more workers, so a long measurement replaces
-   * it. At the lowest target it stays, since the workers may hold less than that.
+   * it. At a low target it stays, since the workers may hold less than that.
    */
   private Optional<Candidate> selectNarrowScaleIn(
       Optimizer.Problem problem, int workerCount, Placement sized) {
     if (workerCount > Tuning.MIN_PRICED_WORKERS
-        || sized.getModel().getTargetLoad() < Tuning.MIN_TARGET_LOAD + Tuning.LOAD_TOLERANCE) {
+        || sized.getModel().getTargetLoad() < Tuning.MAX_TARGET_LOAD - 2 * Tuning.LOAD_TOLERANCE) {
       return Optional.empty();
     }
     Candidate scaleIn = searchCount(Action.SCALE_IN, sized, workerCount, workerCount - 1);

@@ -22,7 +22,7 @@ class TargetLoadEstimatorTest {
    * at full load.
    */
   @ParameterizedTest
-  @CsvSource({"5, 0.8", "43, 0.75", "55, 0.7", "500, 0.65"})
+  @CsvSource({"5, 0.8", "43, 0.75", "55, 0.7", "500, 0.6"})
   void findsTheLoadAtWhichTheQueueTakesItsPartOfTheLimit(
       double waitAtHalfLoadMs, double expectedLoad) {
     for (int window = 0; window < 300; window++) {
