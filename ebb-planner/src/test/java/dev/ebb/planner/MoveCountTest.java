@@ -89,6 +89,18 @@ class MoveCountTest {
     assertThat(moves).map(Run.Move::task).doesNotContainAnyElementsOf(orphans);
   }
 
+  /** The estimates of the three busiest workers follow first, so the others seem to have room. */
+  @Test
+  void passesNoTaskBetweenWorkersThatSlowDownTogether() {
+    var cluster = new SyntheticCluster(LIGHT, Platform.LOW_OVERHEAD.withNoise(0), 9, 9, 1);
+    cluster.runAtRate(240, 1_000_000);
+    cluster.workers.forEach(
+        (node, worker) ->
+            worker.foreignLoad = (node.value() % 3 == 0 ? 0.99 : 0.94) - worker.getLoad());
+
+    assertThat(cluster.runAtRate(30, 1_000_000).countMoves()).isZero();
+  }
+
   /** The producer saturates any placement, and sends nothing to the later chains. */
   @Test
   void movesNothingDuringABulkLoad() {

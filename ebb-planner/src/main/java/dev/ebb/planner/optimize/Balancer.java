@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -27,11 +28,18 @@ final class Balancer {
   private record Move(TaskProfile task, Bin target, double gain) {}
 
   private final Placement placement;
+  private final Predicate<Bin> hasRoom;
   private final Map<Integer, List<Bin>> hostsByChain = new HashMap<>();
   private int sampleIndex;
 
   Balancer(Placement placement) {
+    this(placement, _ -> true);
+  }
+
+  /** Creates a balancer that moves tasks only to the bins for which {@code hasRoom} holds. */
+  Balancer(Placement placement, Predicate<Bin> hasRoom) {
     this.placement = placement;
+    this.hasRoom = hasRoom;
   }
 
   /** Assigns the tasks that have no bin, the largest first, to any bins. */
@@ -131,7 +139,7 @@ final class Balancer {
             findLeastLoadedHost(task),
             findLeastLoaded(task, placement.getBins()))
         .flatMap(Optional::stream)
-        .filter(target -> !target.equals(placement.findBin(task)))
+        .filter(target -> !target.equals(placement.findBin(task)) && hasRoom.test(target))
         .distinct();
   }
 
@@ -147,7 +155,7 @@ final class Balancer {
     double lowestUse = Double.POSITIVE_INFINITY;
     for (int count = Math.min(bins.size(), Tuning.SEARCH_SAMPLE_SIZE); count > 0; count--) {
       Bin bin = bins.get(Math.floorMod(sampleIndex++, bins.size()));
-      if (!bin.equals(source)) {
+      if (!bin.equals(source) && hasRoom.test(bin)) {
         double use = Objective.computeUse(placement, bin) + work / bin.getMachine().speed();
         use += bin.hasSpaceFor(task) ? 0 : FULL_BIN_LOAD;
         if (use < lowestUse) {

@@ -32,6 +32,9 @@ final class Rebalancer {
   /** For each worker, the time for which its load has been high enough to make outputs late. */
   private Map<NodeId, Double> busySecondsByNode = Map.of();
 
+  /** Each worker's mean load in the last few seconds. */
+  private final Map<NodeId, Double> recentLoads = new HashMap<>();
+
   private double secondsSinceBulkLoad = Double.POSITIVE_INFINITY;
 
   /** The time for which a repacking has been worth its price. */
@@ -39,13 +42,13 @@ final class Rebalancer {
 
   /** Returns {@code intended} with the moves that are due in this round. */
   Placement improvePlacement(Placement intended, Optimizer.Problem problem) {
-    updateTimes(intended, problem);
+    addRound(intended, problem);
     Placement placement = intended.copyNearTarget(intended.countBins());
     Placement relieved = relieveWorkers(placement, problem);
     return repackWorkers(relieved, problem).copyWithModel(intended.getModel());
   }
 
-  private void updateTimes(Placement intended, Optimizer.Problem problem) {
+  private void addRound(Placement intended, Optimizer.Problem problem) {
     double elapsedSeconds = problem.elapsedSeconds();
     secondsSinceBulkLoad = isBulkLoad(problem) ? 0 : secondsSinceBulkLoad + elapsedSeconds;
     pauseSecondsByNode.replaceAll(
@@ -53,10 +56,16 @@ final class Rebalancer {
             hasLeavingTasks(node, intended, problem) ? seconds : seconds - elapsedSeconds);
     pauseSecondsByNode.values().removeIf(seconds -> seconds <= 0);
     var busySeconds = new HashMap<NodeId, Double>();
+    double decay = Numerics.computeDecay(elapsedSeconds, Tuning.TRANSIENT_SECONDS / 2);
+    recentLoads.keySet().retainAll(problem.measurements().keySet());
     problem
         .measurements()
         .forEach(
             (node, measurement) -> {
+              recentLoads.merge(
+                  node,
+                  measurement.load(),
+                  (mean, load) -> Numerics.interpolate(load, mean, decay));
               if (measurement.load() > Tuning.MAX_TARGET_LOAD + Tuning.LOAD_TOLERANCE) {
                 busySeconds.put(node, busySecondsByNode.getOrDefault(node, 0.0) + elapsedSeconds);
               }
@@ -73,6 +82,12 @@ final class Rebalancer {
             .anyMatch(task -> !bin.equals(intended.findBin(task)));
   }
 
+  /** When many workers slow down together, their estimates lag and show room that they lack. */
+  private boolean hasRoom(Bin bin, Optimizer.Problem problem) {
+    return recentLoads.getOrDefault(bin.getMachine().node(), 0.0)
+        < problem.present().getModel().getTargetLoad() + 2 * Tuning.LOAD_TOLERANCE;
+  }
+
   private boolean isLate(NodeId node) {
     return Math.round(busySecondsByNode.getOrDefault(node, 0.0)) > Tuning.TRANSIENT_SECONDS;
   }
@@ -86,7 +101,7 @@ final class Rebalancer {
     Placement result = placement;
     for (NodeId node : listOverloadedWorkers(placement, problem)) {
       Placement relieved = result.copy();
-      new Balancer(relieved)
+      new Balancer(relieved, bin -> hasRoom(bin, problem))
           .unloadBin(Objects.requireNonNull(relieved.findBin(node)), Tuning.MAX_RELIEF_FRACTION);
       double saving = Objective.sumRisks(result) - Objective.sumRisks(relieved);
       if (saving > 0) {
