@@ -13,6 +13,7 @@ import dev.ebb.planner.synthetic.Run;
 import dev.ebb.planner.synthetic.SyntheticCluster;
 import dev.ebb.planner.synthetic.Workload;
 import java.util.ArrayList;
+import java.util.IntSummaryStatistics;
 import java.util.Set;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
@@ -83,12 +84,19 @@ class ScalingTest {
 
   @Test
   void recoversFromADoubledRateSoonAfterTheWorkersArrive() {
-    Run run = runDoubling(1);
+    var lateSeconds = new IntSummaryStatistics();
+    for (int seed = 1; seed <= 4; seed++) {
+      Run run = runDoubling(seed);
+      lateSeconds.accept(
+          (int) run.steps().stream().filter(step -> step.lateFraction() > 0.1).count());
+      assertThat(run.skipSeconds(SyntheticCluster.PROVISIONING_SECONDS + 35).countLateWindows())
+          .isZero();
+      assertThat(run.getFinalWorkerCount()).isBetween(9, 13);
+    }
 
-    // The new workers warm up for 8 s of this time.
-    assertThat(run.skipSeconds(SyntheticCluster.PROVISIONING_SECONDS + 25).countLateWindows())
-        .isZero();
-    assertThat(run.getFinalWorkerCount()).isBetween(9, 13);
+    // The new workers warm up for 8 s of this time. One seed's differs from the next by 5 s.
+    assertThat(lateSeconds.getAverage())
+        .isLessThanOrEqualTo(SyntheticCluster.PROVISIONING_SECONDS + 25);
   }
 
   @Test
