@@ -45,9 +45,19 @@ class ScalingTest {
     assertThat(run.getFinalWorkerCount()).isEqualTo(4);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "slow seconds of a shared VM make windows late",
+      withExceptions = AssertionError.class)
+  void holdsTheLatencyLimitOnSharedVmsWithOtherSeeds() {
+    for (int seed = 2; seed <= 8; seed++) {
+      assertThat(runDay(Platform.LOW_OVERHEAD, seed).countLateWindows()).isZero();
+    }
+  }
+
   /** A slow second of a worker that is being seeded makes a window late in one day of three. */
   @Test
-  void holdsTheLatencyLimitOnSharedVmsWithOtherSeeds() {
+  void hasFewLateWindowsOnSharedVmsWithOtherSeeds() {
     assertThat(
             IntStream.rangeClosed(2, 8)
                 .mapToLong(seed -> runDay(Platform.LOW_OVERHEAD, seed).countLateWindows())

@@ -496,7 +496,7 @@ class JdbcSinkIT {
     var batch = new SinkBatch(0, 1, 2, List.of(new Message(null, Bytes.encodeUtf8("{\"id\": 2}"))));
     try (var threads = Executors.newCachedThreadPool()) {
       threads.submit(() -> catchThrowable(() -> paused.writeBatches(List.of(batch))));
-      PausingSocketFactory.PAUSES.acquire();
+      await().atMost(Program.TIMEOUT).until(PausingSocketFactory.PAUSES::tryAcquire);
       try {
         threads.submit(() -> database.executeSql("ALTER TABLE other ADD added int"));
         await()
