@@ -26,4 +26,4 @@ An independent review compared every changed test. It accepted the lasting produ
 | Concurrent moves from one worker, in the coordinator's test | 6 | 2 to 16 |
 
 The rates of three more tests were changed until they passed: those of wrong timestamps, of an undone scale-in's expiry, and one of `MoveCountTest`. The synthetic day's budget rose from 3.4 to 3.7 core-hours,
-and its final count from 3 to 4, since the night now keeps a reserve. Two oracles of the ordered simulation were narrowed with the fix of `deduplicate`; the review did not cover those.
+and its final count from 3 to 4, since the night now keeps a reserve.

@@ -4,11 +4,8 @@ import static dev.ebb.api.InvalidPipelineException.requireArgument;
 
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
-import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.api.state.MapState;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -85,12 +82,6 @@ public final class Deduplication<K, T> {
       }
       return new ArrivalDeduplicator<>(
           ids.selector,
-          withinMs,
-          new MapState.Descriptor<>(
-                  Stage.SendTimeProvider.STATE_NAME,
-                  ids.codec,
-                  Codecs.ofList(Codecs.ofRecord(Emission.class)))
-              .withTtl(within),
           new MapState.Descriptor<>("seen", ids.codec, Codecs.BOOLEAN).withTtl(within));
     }
     requireArgument(name, "timeSelector", timing.timeSelector());
@@ -103,92 +94,20 @@ public final class Deduplication<K, T> {
         TimeBuffer.create("ids", ids.codec));
   }
 
-  /**
-   * The times of a record.
-   *
-   * @param ageMs how long before {@code arrivalTimeMs} it was sent, or a negative number if unknown
-   */
-  record Emission(long arrivalTimeMs, long ageMs) {
-    static Emission create(Stage.SendTimeContext times, long nowMs) {
-      return times.isSendTimeKnown()
-          ? new Emission(nowMs, nowMs - times.getSendTimeMs())
-          : new Emission(times.getSendTimeMs(), /* ageMs= */ -1);
-    }
-
-    /** One record's timestamp may be taken for its send time, and its duplicate's not. */
-    long getDistanceMs(Emission other) {
-      long ageDifferenceMs = (ageMs < 0 || other.ageMs < 0) ? 0 : ageMs - other.ageMs;
-      return Math.abs(arrivalTimeMs - other.arrivalTimeMs - ageDifferenceMs);
-    }
-  }
-
-  /**
-   * Compares send times, and keeps them until its inputs have confirmed the end of their period.
-   *
-   * @param emissions an id has several only while an input is held back.
-   * @param seen the ids that earlier revisions have emitted
-   */
+  /** Its state expires by the task's time. The clock of joins lags, which would drop records. */
   record ArrivalDeduplicator<K, T, I>(
-      Function<T, I> idSelector,
-      long withinMs,
-      MapState.Descriptor<I, List<Emission>> emissions,
-      MapState.Descriptor<I, Boolean> seen)
-      implements KeyedProcessFunction<K, T, T>, Stage.SendTimeProvider {
-    /** Bounds the cost of a record while another input stays behind for many periods. */
-    private static final int MAX_TIME_COUNT = 256;
-
-    @Override
-    public long getComparedPeriodMs() {
-      return withinMs;
-    }
-
+      Function<T, I> idSelector, MapState.Descriptor<I, Boolean> seen)
+      implements KeyedProcessFunction<K, T, T> {
     @Override
     public void process(T record, KeyedContext<K, T> context) {
       I id = idSelector.apply(record);
-      boolean isFirst =
-          (context instanceof Stage.SendTimeContext times
-                  && !ReplayRules.DEDUPLICATION_BY_TASK_TIME.isActive())
-              ? tryAddSendTime(id, times, context)
-              : tryMarkSeen(id, context.getState(seen));
-      if (isFirst) {
+      MapState<I, Boolean> state = context.getState(seen);
+      if (state.get(id) == null) {
+        state.put(id, true);
         context.emit(record);
       } else {
         context.incrementCounter(COUNTER_NAME, 1);
       }
-    }
-
-    private boolean tryAddSendTime(I id, Stage.SendTimeContext times, KeyedContext<K, T> context) {
-      MapState<I, List<Emission>> state = context.getState(emissions);
-      List<Emission> earlier = state.get(id);
-      Emission added = Emission.create(times, context.getTimeMs());
-      if (earlier == null) {
-        if (times.hasUsedMap(seen.name()) && context.getState(seen).get(id) != null) {
-          return false;
-        }
-        state.put(id, List.of(added));
-        return true;
-      }
-      var kept = new ArrayList<Emission>();
-      for (Emission emission : earlier) {
-        if (emission.getDistanceMs(added) < withinMs) {
-          return false;
-        }
-        if (emission.arrivalTimeMs + withinMs > times.getConfirmedTimeMs()
-            && kept.size() < MAX_TIME_COUNT) {
-          kept.add(emission);
-        }
-      }
-      kept.addFirst(added);
-      state.put(id, kept);
-      return true;
-    }
-
-    private boolean tryMarkSeen(I id, MapState<I, Boolean> state) {
-      boolean isFirst = state.get(id) == null;
-      if (isFirst) {
-        state.put(id, true);
-      }
-      return isFirst;
     }
   }
 }

@@ -73,30 +73,6 @@ public record Stage(
     boolean isJoin();
   }
 
-  /** The function of a {@link KeyedProcess} that may compare its records' send times. */
-  public interface SendTimeProvider {
-    /** The name of its map that expires by the time that its inputs have confirmed. */
-    String STATE_NAME = "sent";
-
-    /** See {@link Stage#getComparedPeriodMs}. */
-    long getComparedPeriodMs();
-  }
-
-  /** What the engine's {@link KeyedContext} offers a {@link SendTimeProvider}. */
-  public interface SendTimeContext {
-    /** Returns the task's time, or when the record was sent if the cluster has held it back. */
-    long getSendTimeMs();
-
-    /** Returns false if {@link #getSendTimeMs} only says when the record has reached its topic. */
-    boolean isSendTimeKnown();
-
-    /** Returns the send time up to which the stage has had all records. */
-    long getConfirmedTimeMs();
-
-    /** Returns whether the stage may have used the map {@code stateName} in this task. */
-    boolean hasUsedMap(String stateName);
-  }
-
   /** See {@link Stream#combine}. */
   public record Combine(
       Function<Object, Object> groupSelector, BinaryOperator<Object> merger, Duration maxDelay)
@@ -163,14 +139,6 @@ public record Stage(
     return operation instanceof KeyedProcess(Object function)
         && function instanceof JoinProvider provider
         && provider.isJoin();
-  }
-
-  /** Returns the period within which this stage compares send times, or 0 if it does not. */
-  public long getComparedPeriodMs() {
-    return operation instanceof KeyedProcess(Object function)
-            && function instanceof SendTimeProvider provider
-        ? provider.getComparedPeriodMs()
-        : 0;
   }
 
   /** Returns null unless this stage is a table. */

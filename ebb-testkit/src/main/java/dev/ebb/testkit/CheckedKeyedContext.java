@@ -1,7 +1,6 @@
 package dev.ebb.testkit;
 
 import dev.ebb.api.KeyedContext;
-import dev.ebb.api.Stage;
 import dev.ebb.api.state.BlobState;
 import dev.ebb.api.state.ListState;
 import dev.ebb.api.state.MapState;
@@ -10,8 +9,7 @@ import dev.ebb.api.state.ValueState;
 import java.util.function.UnaryOperator;
 
 /** Also checks the codec of each state value that is written. */
-final class CheckedKeyedContext extends CheckedContext
-    implements KeyedContext<Object, Object>, Stage.SendTimeContext {
+final class CheckedKeyedContext extends CheckedContext implements KeyedContext<Object, Object> {
   private final KeyedContext<Object, Object> context;
 
   CheckedKeyedContext(
@@ -68,26 +66,6 @@ final class CheckedKeyedContext extends CheckedContext
             state.name(),
             checkCodec(state.nameCodec(), "the names in state", state.name()),
             state.ttl()));
-  }
-
-  @Override
-  public long getSendTimeMs() {
-    return ((Stage.SendTimeContext) context).getSendTimeMs();
-  }
-
-  @Override
-  public boolean isSendTimeKnown() {
-    return ((Stage.SendTimeContext) context).isSendTimeKnown();
-  }
-
-  @Override
-  public long getConfirmedTimeMs() {
-    return ((Stage.SendTimeContext) context).getConfirmedTimeMs();
-  }
-
-  @Override
-  public boolean hasUsedMap(String stateName) {
-    return ((Stage.SendTimeContext) context).hasUsedMap(stateName);
   }
 
   @Override

@@ -136,8 +136,7 @@ final class CheckedStages {
       implements KeyedProcessFunction<Object, Object, Object>,
           Stage.WindowProvider,
           Stage.TimingProvider,
-          Stage.JoinProvider,
-          Stage.SendTimeProvider {
+          Stage.JoinProvider {
     @Override
     public String describeTiming() {
       return stage.describeTiming();
@@ -161,11 +160,6 @@ final class CheckedStages {
     @Override
     public long getOutputDelayMs() {
       return stage.getOutputDelayMs();
-    }
-
-    @Override
-    public long getComparedPeriodMs() {
-      return stage.getComparedPeriodMs();
     }
 
     @Override

@@ -310,14 +310,6 @@ public final class ProducerTracker {
     return clock != null && clock.findRecovery(getAvailableMs()) != null;
   }
 
-  /** Returns the producer's latest time if its times have been current, or the largest long. */
-  long findRightClockTimeMs(long producerId) {
-    ProducerClock clock = clocksById.get(producerId);
-    return clock != null && clock.minLagMs() <= SendTime.MAX_CLOCK_ERROR_MS
-        ? clock.eventTimeMs()
-        : Long.MAX_VALUE;
-  }
-
   /** Describes the wait after a stall at the task time {@code timeMs}, if there is one. */
   TaskProgress.@Nullable Recovery describeRecovery(long timeMs) {
     long sendTimeMs = getHold().sendTimeMs();

@@ -116,24 +116,10 @@ public final class SendTimeTracker {
     }
   }
 
-  /**
-   * Returns the earliest time at which the producer may have sent what it has not delivered, or the
-   * largest long. Another partition can hold it back too, which only a right clock shows.
-   */
-  public long findBacklogStartMs(long producerId) {
-    return Math.min(producers.getHold().sendTimeMs(), producers.findRightClockTimeMs(producerId));
-  }
-
   public long getSendTimeMs() {
-    return Math.min(getTimeBeforeFaultsMs(), findEarliestBacklogMs());
-  }
-
-  /**
-   * Like {@link #getSendTimeMs}, but by the timestamps alone. Those of a blocked producer keep
-   * rising, so this time also advances under a lasting overload.
-   */
-  public long getTimestampMs() {
-    return Math.min(getTimeBeforeFaultsMs(), producers.getHold().sendTimeMs());
+    return Math.min(
+        Math.min(limitToLastBatch(nowMs), producers.getForwarderHold().sendTimeMs()),
+        findEarliestBacklogMs());
   }
 
   /** See {@link ProducerTracker#getUpdateTimeMs}. */
@@ -153,11 +139,6 @@ public final class SendTimeTracker {
                   : nowMs - clock.getLagMs(nowMs));
     }
     return sendTimeMs;
-  }
-
-  /** Returns a time that precedes any fault which is still undetected. */
-  private long getTimeBeforeFaultsMs() {
-    return Math.min(limitToLastBatch(nowMs), producers.getForwarderHold().sendTimeMs());
   }
 
   private long limitToLastBatch(long timeMs) {

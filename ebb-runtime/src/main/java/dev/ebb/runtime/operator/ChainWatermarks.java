@@ -1,6 +1,5 @@
 package dev.ebb.runtime.operator;
 
-import dev.ebb.api.Stage;
 import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.control.TaskProgress;
@@ -36,16 +35,12 @@ final class ChainWatermarks {
       List<Edge> edges =
           graph.getEdges().stream()
               .filter(edge -> edge.upstream().index() == operator.stage.index())
-              .filter(
-                  edge ->
-                      usesHandoffs
-                          ? graph.carriesEventTime(edge)
-                          : graph.carriesWatermarks(edge) || chain.sendTimes.isCarriedBy(edge))
+              .filter(usesHandoffs ? graph::carriesEventTime : graph::carriesWatermarks)
               .toList();
       operator.watermark = null;
       if (!edges.isEmpty()
           || operator.stage.usesEventTime()
-          || (chain.expiresByConfirmation(operator.stage) && !usesHandoffs)) {
+          || (operator.stage.isJoin() && !usesHandoffs)) {
         operator.watermark =
             usesHandoffs
                 ? new ReplayedStageWatermark(chain, operator, edges)
@@ -59,12 +54,9 @@ final class ChainWatermarks {
         timerOperators.add(operator);
       }
     }
-    chain.sendTimes.setPartitionSources(partitionSources);
-    joins =
-        stages.stream().filter(each -> chain.expiresByConfirmation(each.operator.stage)).toList();
+    joins = stages.stream().filter(each -> each.operator.stage.isJoin()).toList();
     if (chain.expiry != null) {
-      chain.expiry.setJoinNames(
-          joins.stream().map(join -> nameConfirmedState(join.operator.stage)).toList());
+      chain.expiry.setJoinNames(joins.stream().map(join -> join.operator.stage.name()).toList());
     }
   }
 
@@ -122,7 +114,7 @@ final class ChainWatermarks {
   long getJoinTimeMs() {
     long timeMs = chain.timeMs;
     for (StageWatermark join : joins) {
-      timeMs = Math.min(timeMs, join.getExpiryTimeMs());
+      timeMs = Math.min(timeMs, join.current.confirmedTimeMs());
     }
     return timeMs;
   }
@@ -163,9 +155,5 @@ final class ChainWatermarks {
 
   List<TaskProgress.StageWatermark> describeProgress(long nowMs) {
     return stages.stream().map(stage -> stage.describeProgress(nowMs)).toList();
-  }
-
-  private static String nameConfirmedState(Stage stage) {
-    return stage.isJoin() ? stage.name() : stage.name() + '/' + Stage.SendTimeProvider.STATE_NAME;
   }
 }

@@ -29,10 +29,7 @@ final class EventTimeSource implements PartitionSource {
   private final BatchTimes times;
   private final TaskValue<PartitionProgress> progress;
 
-  /**
-   * Null unless the stage leads to a join or a deduplication: event times, like timestamps, can
-   * hide a backlog.
-   */
+  /** Null unless the stage leads to a join: event times, like timestamps, can hide a backlog. */
   private final @Nullable InputConfirmation joinInput;
 
   private PartitionWatermark partition;
@@ -44,11 +41,8 @@ final class EventTimeSource implements PartitionSource {
     progress =
         new TaskValue<>(chain.state, TABLE_PREFIX + stage.name(), CODEC, PartitionProgress.INITIAL);
     joinInput =
-        WatermarkPaths.leadsTo(stage, chain.topology.graph(), chain::expiresByConfirmation)
-            ? new InputConfirmation(
-                chain,
-                stage.name(),
-                WatermarkPaths.leadsTo(stage, chain.topology.graph(), Stage::isJoin))
+        WatermarkPaths.leadsToJoin(stage, chain.topology.graph())
+            ? new InputConfirmation(chain, stage.name())
             : null;
     partition = new PartitionWatermark(settings, PartitionProgress.INITIAL, chain.timeMs);
   }
@@ -91,11 +85,6 @@ final class EventTimeSource implements PartitionSource {
     return joinInput == null
         ? watermark
         : watermark.limitConfirmedTime(joinInput.updateWatermark().confirmedTimeMs());
-  }
-
-  @Override
-  public long findBacklogStartMs(long producerId) {
-    return joinInput == null ? Long.MAX_VALUE : joinInput.findBacklogStartMs(producerId);
   }
 
   @Override

@@ -21,7 +21,6 @@ public final class EventTimeTables {
   public static boolean containsTable(String tableName) {
     return tableName.equals(SourceTable.TABLE_NAME)
         || tableName.startsWith(InputConfirmation.TABLE_PREFIX)
-        || tableName.startsWith(StageWatermark.CONFIRMED_TABLE_PREFIX)
         || ExpiryClock.containsTable(tableName)
         || tableName.startsWith(EventTimeSource.TABLE_PREFIX)
         || tableName.startsWith(WatermarkMerger.TABLE_PREFIX)
@@ -41,9 +40,6 @@ public final class EventTimeTables {
       int shardCount) {
     if (tableName.startsWith(InputConfirmation.TABLE_PREFIX)) {
       return Optional.of(InputConfirmation.mergeStoredValues(valuesByOldShard.values()));
-    }
-    if (tableName.startsWith(StageWatermark.CONFIRMED_TABLE_PREFIX)) {
-      return valuesByOldShard.values().stream().findFirst();
     }
     if (tableName.startsWith(WatermarkBroadcaster.TABLE_PREFIX)) {
       return Optional.empty(); // The new shard has broadcast nothing yet.

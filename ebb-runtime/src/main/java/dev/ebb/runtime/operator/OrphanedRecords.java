@@ -109,9 +109,7 @@ final class OrphanedRecords {
         Integer.parseInt(
             Objects.requireNonNull(deadLetter.headers().getFirst().value()).decodeUtf8());
     var decoder = new Decoder(Objects.requireNonNull(deadLetter.value()));
-    long header = decoder.readVarLong();
-    var _ = HandoffHeader.readSendTime(header, decoder); // A replay counts as sent anew.
-    int linkIndex = (int) HandoffHeader.getLinkIndex(header);
+    int linkIndex = (int) HandoffHeader.getLinkIndex(decoder.readVarLong());
     Edge edge =
         topology.graph().listHandoffEdges().stream()
             .filter(each -> topology.getLinkIndex(each) == linkIndex)

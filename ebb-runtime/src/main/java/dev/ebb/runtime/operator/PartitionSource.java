@@ -9,7 +9,4 @@ interface PartitionSource extends WatermarkSource {
 
   /** Stores the progress, which can be too large to store after each batch. */
   void finishBlock();
-
-  /** See {@link dev.ebb.runtime.eventtime.SendTimeTracker#findBacklogStartMs}. */
-  long findBacklogStartMs(long producerId);
 }

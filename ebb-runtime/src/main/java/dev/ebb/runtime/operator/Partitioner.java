@@ -43,7 +43,6 @@ final class Partitioner implements CallSite {
   private @Nullable RecordBatch currentBatch;
   private int currentIndex;
   private long firstCallNumber;
-  private boolean carriesSendTimes;
 
   /** {@code localTarget} is the edge's target in this task, or null if it is in another chain. */
   Partitioner(ChainContext chain, Edge edge, @Nullable Operator localTarget, CRC32C checksum) {
@@ -116,7 +115,6 @@ final class Partitioner implements CallSite {
 
   void beginBlock() {
     firstCallNumber = 0;
-    carriesSendTimes = chain.sendTimes.isCarriedBy(edge);
   }
 
   void route(RecordBatch batch, boolean isLastReader) {
@@ -325,13 +323,7 @@ final class Partitioner implements CallSite {
   }
 
   private void encodeHandoff(@Nullable Object sentKey, Object record, Encoder handoff) {
-    int fullHeader = sendsOrigins() ? HandoffHeader.addOrigin(header) : header;
-    if (carriesSendTimes) {
-      handoff.writeVarLong(HandoffHeader.addSendTime(fullHeader));
-      chain.sendTimes.getTime().encode(handoff);
-    } else {
-      handoff.writeVarLong(fullHeader);
-    }
+    handoff.writeVarLong(sendsOrigins() ? HandoffHeader.addOrigin(header) : header);
     if (sentKey != null) {
       Objects.requireNonNull(keyType).codec().encode(sentKey, handoff);
     }

@@ -20,7 +20,7 @@ final class OrderedFeeds {
   /** The time in which the long-lived producers become known to all partitions. */
   static final Duration WARM_UP_TIME = Duration.ofSeconds(12);
 
-  static final int LONG_LIVED_COUNT = 8;
+  private static final int LONG_LIVED_COUNT = 8;
   private static final int FEED_COUNT = LONG_LIVED_COUNT + 2;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
   private static final Duration ROW_INTERVAL = Duration.ofMillis(500);

@@ -175,8 +175,7 @@ public final class OrderedScenario {
   private void reshardCluster() throws IOException, InterruptedException {
     faults.repairAll();
     nextCallDuration = Duration.ZERO;
-    // No duplicate is withheld from a cluster that has had its original.
-    long stopTimeMs = (cluster.getLoop().getWallTimeMs() / 1000 + 1) * 1000;
+    long stopTimeMs = cluster.getLoop().getWallTimeMs() + 1;
     feeds.setStopTime(stopTimeMs);
     waitForFeeds(() -> feeds.hasSentAllBefore(stopTimeMs) && feeds.isFullyAcknowledged());
     cluster.waitForStatus("all tasks run", ClusterStatus::isReady);

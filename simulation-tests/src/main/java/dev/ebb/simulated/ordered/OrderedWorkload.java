@@ -27,7 +27,6 @@ final class OrderedWorkload {
 
   private static final Duration JOIN_INTERVAL = Duration.ofSeconds(2);
   private static final int GROUP_COUNT = 5;
-  private static final int DEDUPLICATION_PERIOD_SECONDS = 4;
   private static final Windows.Sliding SLIDING_WINDOWS =
       new Windows.Sliding(2 * WINDOW_MS, WINDOW_MS / 2);
   private static final long FAST_CLOCK_LEAD_MS = 40_000;
@@ -76,14 +75,6 @@ final class OrderedWorkload {
             (first, _) -> describePair(first),
             Codecs.STRING)
         .sinkTo("pairs", Format.TEXT::toMessage);
-    // The readings of one second are duplicates, and their id recurs after twice the period.
-    (joinsTrackedStreams ? trackedRight : right.startNewChain())
-        .filter("long-lived", OrderedWorkload::hasLongLivedProducer)
-        .keyBy(Reading::feed, KeyType.INT)
-        .deduplicate(Duration.ofSeconds(DEDUPLICATION_PERIOD_SECONDS))
-        .byId(reading -> getSecond(reading) % (2 * DEDUPLICATION_PERIOD_SECONDS), Codecs.LONG)
-        .keepFirst("first-of-second")
-        .sinkTo("seconds", reading -> Format.TEXT.toMessage(describeSecond(reading)));
     if (joinsTrackedStreams) {
       OrderedOperators.defineStages(trackedLeft, trackedRight, settings.maxDisorder());
     }
@@ -121,8 +112,6 @@ final class OrderedWorkload {
     if (reading.feed() % 2 == 0) {
       expectedOutputs.add(describePair(reading));
       expectedOutputs.add(describeLookup(reading, /* isFound= */ true));
-    } else if (hasLongLivedProducer(reading)) {
-      expectedOutputs.add(describeSecond(reading));
     }
   }
 
@@ -193,19 +182,6 @@ final class OrderedWorkload {
 
   private static String describeWindow(Window window, int group) {
     return window + " of group " + group + ": ";
-  }
-
-  /** A healthy partition cannot tell a new producer's backlog from a slow clock. */
-  private static boolean hasLongLivedProducer(Reading reading) {
-    return reading.feed() < OrderedFeeds.LONG_LIVED_COUNT;
-  }
-
-  private static long getSecond(Reading reading) {
-    return reading.timeMs() / 1000;
-  }
-
-  private static String describeSecond(Reading reading) {
-    return "second " + getSecond(reading) + " of feed " + reading.feed();
   }
 
   private static String describePair(Reading reading) {
