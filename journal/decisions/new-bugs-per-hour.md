@@ -11,6 +11,8 @@ A find counts if it repeated on real processes, and passed without its trigger. 
 | Up to `ab93b0cf` | Deploys and connectors | 23 | 5 |
 | Up to `91f13d2a` | Event time | 22 | 5 |
 | Up to `f70e80b0` | Avro, recoveries and dead letters | 21 | 5 |
+| Up to `75b15d7d` | The changed migrations, and a rolling upgrade | 32 | 2 |
+| Up to `4ce58168` | Deduplication, looping calls and idempotency keys | 26 | 3 |
 
-That is 9 an hour in parts that nobody had tried, and 14 an hour in fresh fixes. Of those 20, 19 were regressions, although each fix had a test and passed its case. Most were found in the same way: run
+That is 9 an hour in parts that nobody had tried, and 10 an hour in fresh fixes. Of those 25, at least 22 were regressions, although each fix had a test and passed its case. Most were found in the same way: run
 a correct program on the real 0.4.0, upgrade, and raise the feature level. A fix that switches on with the level changes the meaning of code that is already deployed.
