@@ -16,7 +16,6 @@ import java.util.ArrayList;
 import java.util.IntSummaryStatistics;
 import java.util.Set;
 import java.util.function.IntToDoubleFunction;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -46,23 +45,10 @@ class ScalingTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "slow seconds of a shared VM make windows late",
-      withExceptions = AssertionError.class)
   void holdsTheLatencyLimitOnSharedVmsWithOtherSeeds() {
     for (int seed = 2; seed <= 8; seed++) {
       assertThat(runDay(Platform.LOW_OVERHEAD, seed).countLateWindows()).isZero();
     }
-  }
-
-  /** A slow second of a worker that is being seeded makes a window late in one day of three. */
-  @Test
-  void hasFewLateWindowsOnSharedVmsWithOtherSeeds() {
-    assertThat(
-            IntStream.rangeClosed(2, 8)
-                .mapToLong(seed -> runDay(Platform.LOW_OVERHEAD, seed).countLateWindows())
-                .sum())
-        .isLessThan(7);
   }
 
   @Test
