@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 
 /** Plants the causes of latency that a test with real processes cannot. */
 class DiagnosisTest {
-  private final Simulation simulation = new Simulation(1);
+  private Simulation simulation = new Simulation(1);
   private SimulatedCluster cluster;
   private SimulatedClient client;
   private SimulatedNode owner;
@@ -31,8 +31,22 @@ class DiagnosisTest {
     assertThat(awaitDiagnosis()).contains("commit on " + owner.getId());
   }
 
+  /** Traces are samples, so a run can have none of the few late outputs. */
   @Test
   void namesAColdRead() {
+    int tracedCount = 0;
+    for (int seed = 1; seed <= 8; seed++) {
+      simulation = new Simulation(seed);
+      String diagnosis = diagnoseColdRead();
+
+      assertThat(diagnosis)
+          .containsPattern("(state_read|untraced) on " + owner.getId() + ", cause cold_state;");
+      tracedCount += diagnosis.contains("state_read on ") ? 1 : 0;
+    }
+    assertThat(tracedCount).isGreaterThanOrEqualTo(5);
+  }
+
+  private String diagnoseColdRead() {
     startCluster(new WriteHeavyWorkload(), 128 << 10);
     client.setActiveKeyCount(0);
     simulation.runFor(MAX_CHECKPOINT_INTERVAL.multipliedBy(3)); // Uploads every run.
@@ -44,8 +58,7 @@ class DiagnosisTest {
     client.setActiveKeyCount(Event.KEY_COUNT);
     simulation.runFor(Duration.ofSeconds(1));
     simulation.getObjectStore().setAvailable(true);
-
-    assertThat(awaitDiagnosis()).contains("state_read on " + owner.getId() + ", cause cold_state;");
+    return awaitDiagnosis();
   }
 
   private void startCluster(Workload workload, long cacheBytes) {
