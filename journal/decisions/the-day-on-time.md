@@ -46,7 +46,7 @@ Seed 52012, in percent of the allocated time. [The table before](where-the-time-
 | A source task elsewhere | 162; 985; 30,243, of 699 | 61; 128; 184, of 105 |
 | A later chain's task | 82; 220; 1,163, of 514 | 53; 119; 225, of 205 |
 
-Each change's own gain, where one was measured, is with [handovers](moves-as-clients-see-them.md), [transfers](pacing-a-move.md), [arrivals](arrival-limits.md), [the placement](incremental-placement.md),
+Each change's own gain, where one was measured, is with [handovers](invisible-handovers.md), [transfers](pacing-a-move.md), [arrivals](arrival-limits.md), [the placement](incremental-placement.md),
 [the count](following-the-load.md), [shuffles](queues-bounded-by-time.md#one-slow-task-stalled-the-whole-shuffle) and [the tail](latency-tail.md). None was measured alone on VMs.
 
 ## What stands in the way
@@ -58,7 +58,7 @@ Each change's own gain, where one was measured, is with [handovers](moves-as-cli
 - **Seed 52011 fell 33 s behind from second 370 on,** at the limit of 36 workers, with mean loads of 0.3 to 0.7. Nearly all partitions were late while four workers lost over 30% of their time. The cause is not found.
 - **The first traffic after the preload** was up to 29 s late in that run, before the timed day. It was 45 s before the changes, in cold reads.
 
-**Wrong guesses.** That three workers suffice at night: the second run's ramp began with five late windows, so a reserve now stays. That the compiler can run in idle time: the second run and the one with faults had that, and it got three healthy workers fenced.
+**Wrong guesses.** That three workers suffice at night: the second run's ramp began with five late windows, so a reserve now stays. That the compiler can run in idle time: the second run and the one with faults had that, and it got at least three healthy workers fenced.
 
 ## Power losses
 
