@@ -105,7 +105,7 @@ final class Leader implements Sessions.WorkerListener, AutoCloseable {
     planner = createPlannerRunner();
     var fencer = new Fencer(proposer);
     detector = new FailureDetector(loop, network, state, fencer, handover, previousLeader);
-    slowLinks = new SlowLinkDetector(config.latencyLimit());
+    slowLinks = new SlowLinkDetector(loop, network, membership, config.latencyLimit());
     connectors = new ConnectorSupervisor(loop, state, proposer);
     sessions =
         new Sessions(
@@ -247,6 +247,7 @@ final class Leader implements Sessions.WorkerListener, AutoCloseable {
     timers.forEach(Cancellable::cancel);
     sessions.close();
     detector.close();
+    slowLinks.close();
     logMaintenance.close();
     metadataRecovery.close();
     provisioning.close();

@@ -269,7 +269,7 @@ final class Sessions implements Receiver<ControlMessage>, FailureDetector.Messen
         scheduleAnswer(session);
       }
       case Report report when session.incarnation != null -> {
-        detector.getClientReachability().recordReport(report.report());
+        detector.getClientReachability().recordReport(session.incarnation, report.report());
         listener.onReport(session.incarnation, report);
       }
       case ControlMessage.Unreachable report when session.incarnation != null ->

@@ -200,7 +200,13 @@ class GrayFailureTest {
         .getLoop()
         .schedulePeriodically(
             Duration.ofMillis(500),
-            () -> getNode(4).call(service -> service.getClientObserver().onBytesReceived()));
+            () ->
+                getNode(4)
+                    .call(
+                        service ->
+                            service
+                                .getClientObserver()
+                                .onBytesReceived(getNode(4).getClientPath())));
 
     verifyTolerance(() -> faults.blockClients(getNode(4), FOREVER));
   }
@@ -251,6 +257,25 @@ class GrayFailureTest {
                 .getLoop()
                 .schedulePeriodically(
                     Duration.ofMillis(20), () -> machine.blockLoop(Duration.ofMillis(1600))));
+  }
+
+  @Test
+  void keepsAWorkerWhoseClientsTimeOutOnAWorkingPath() {
+    startCluster(6);
+
+    verifyTolerance(getNode(4)::stallClients);
+  }
+
+  @Test
+  void evictsAWorkerWhoseNetworkDelaysPackets() {
+    startCluster(6);
+    List<SimulatedNode> others = cluster.listNodes(node -> !node.equals(getNode(4)));
+
+    faults.delayLinks(List.of(getNode(4)), others, Duration.ofMillis(600), FOREVER);
+    simulation.runFor(Duration.ofSeconds(7));
+
+    assertThat(listWaits()).anyMatch(wait -> wait.startsWith("node-4 is quarantined: its commits"));
+    verifyRepair();
   }
 
   private void startCluster(int workerCount) {

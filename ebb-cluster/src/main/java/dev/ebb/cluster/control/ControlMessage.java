@@ -161,7 +161,7 @@ public sealed interface ControlMessage {
   record Coordinators(Map<NodeId, Address> addresses) implements ControlMessage {}
 
   /**
-   * Reports that Kafka clients have reached a worker since its previous heartbeat.
+   * Reports that Kafka clients, or the answers to its probes of their path, reach a worker.
    *
    * @param refreshingClients some of those that asked for metadata on an established connection
    */

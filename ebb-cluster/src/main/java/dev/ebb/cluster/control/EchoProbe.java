@@ -7,6 +7,7 @@ import dev.ebb.cluster.io.Connection;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.Network;
 import dev.ebb.cluster.io.Receiver;
+import java.time.Duration;
 
 /**
  * Tests whether full-size packets reach a node and return. It opens a new connection, which avoids
@@ -21,6 +22,9 @@ public final class EchoProbe implements Cancellable {
     /** Reports that the connection was refused or closed, or has timed out while opening. */
     default void onClose(boolean isHostUnreachable) {}
   }
+
+  /** Below the 200 ms that Linux takes to retransmit a packet. */
+  public static final long SLOW_ECHO_NANOS = Duration.ofMillis(100).toNanos();
 
   private final Connection<EchoMessage> connection;
   private final EchoMessage request;
@@ -67,7 +71,7 @@ public final class EchoProbe implements Cancellable {
     connection.close();
   }
 
-  void sendRequest() {
+  public void sendRequest() {
     connection.send(request);
   }
 

@@ -7,7 +7,6 @@ import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.Network;
 import dev.ebb.cluster.metadata.Member;
 import dev.ebb.cluster.metadata.NodeDescriptor;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -25,9 +24,6 @@ final class RejoinCheck implements AutoCloseable {
 
   /** A link that loses one packet in ten practically never has so many fast echoes in a row. */
   private static final int STABLE_ECHO_COUNT = 100;
-
-  /** Below the 200 ms that Linux takes to retransmit a packet. */
-  private static final long MAX_ECHO_NANOS = Duration.ofMillis(100).toNanos();
 
   /** After five minutes any answer suffices, since it may be the peer that is slow. */
   private static final int MAX_UNSTABLE_PERIODS = 600;
@@ -146,7 +142,7 @@ final class RejoinCheck implements AutoCloseable {
     @Override
     public void onAnswer(Incarnation responder) {
       long nowNanos = loop.getNanoTime();
-      fastEchoCount = nowNanos - sendNanos < MAX_ECHO_NANOS ? fastEchoCount + 1 : 0;
+      fastEchoCount = nowNanos - sendNanos < EchoProbe.SLOW_ECHO_NANOS ? fastEchoCount + 1 : 0;
       if (fastEchoCount < minFastEchoCount && periodCount < MAX_UNSTABLE_PERIODS) {
         sendNanos = nowNanos;
         probe.sendRequest();

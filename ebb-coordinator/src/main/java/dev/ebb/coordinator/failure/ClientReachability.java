@@ -5,6 +5,7 @@ import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.control.ControlMessage;
 import dev.ebb.cluster.control.Route;
+import dev.ebb.cluster.control.TaskReport;
 import dev.ebb.cluster.control.WorkerReport;
 import dev.ebb.coordinator.state.ClusterState;
 import java.util.HashMap;
@@ -18,9 +19,12 @@ import java.util.Set;
 import java.util.function.Predicate;
 
 /**
- * Quarantines a worker that the other nodes reach, and clients do not. No probe can take a client's
- * path, so it needs two signs together: all clients of a worker fall silent, and one then starts to
- * ask the others for metadata again and again, as it does after each timeout.
+ * Quarantines a worker that the other nodes reach, and clients do not. It needs two signs together.
+ * The worker's reports of clients cease, as its probes of their path get no answer. And a client
+ * then starts to ask the others for metadata again and again, as it does after each timeout.
+ *
+ * <p>A worker that no client has reached yet has no path to probe. Its first sign is a partition
+ * whose steady input ceases when it moves there.
  */
 public final class ClientReachability {
   /** A longer gap ends a worker's series of reports. */
@@ -35,6 +39,7 @@ public final class ClientReachability {
   /** A series that starts later than this into a silence has another cause. */
   private static final long MAX_CLIENT_TIMEOUT_MS = 10_000;
 
+  private static final int MIN_INPUT_REPORT_COUNT = 3;
   private static final long MIN_REFRESH_DURATION_MS = 400;
   private static final long MIN_SILENCE_MS = 2200;
 
@@ -50,6 +55,15 @@ public final class ClientReachability {
   /** The workers that should have clients, each with the time of the latest reason for that. */
   private final Map<Incarnation, Long> expectationTimesMs = new LinkedHashMap<>();
 
+  /** Those of them that are expected only for a partition that has moved to them. */
+  private final Set<Incarnation> newOwners = new HashSet<>();
+
+  /** The nodes that no client has reached since their quarantine. */
+  private final Set<NodeId> unreachedVictims = new HashSet<>();
+
+  /** How many of each task's latest reports have had input from producers. */
+  private final Map<TaskId, Integer> inputReportCounts = new HashMap<>();
+
   private final Map<TaskId, Incarnation> owners = new HashMap<>();
   private final Map<String, NodeId> victimsByHost = new HashMap<>();
   private long clockMs;
@@ -64,6 +78,8 @@ public final class ClientReachability {
   }
 
   public void recordActivity(Incarnation worker, ControlMessage.ClientActivity activity) {
+    newOwners.remove(worker);
+    unreachedVictims.remove(worker.node());
     Series traffic = extendSeries(trafficByWorker, worker);
     if (clockMs - traffic.firstMs >= MIN_TRAFFIC_DURATION_MS) {
       expectationTimesMs.put(worker, clockMs);
@@ -77,9 +93,20 @@ public final class ClientReachability {
    * Backpressure has both signs too: the delayed requests time out, and a producer whose buffer is
    * full sends nothing to the other workers.
    */
-  public void recordReport(WorkerReport report) {
+  public void recordReport(Incarnation worker, WorkerReport report) {
     if (report.throttledBatches() > 0) {
       disturbanceMs = clockMs;
+    }
+    for (TaskReport task : report.tasks()) {
+      if (task.ingressRecords() > 0) {
+        inputReportCounts.merge(task.task(), 1, Integer::sum);
+        // Its input comes from elsewhere, such as HTTP clients.
+        if (newOwners.remove(worker)) {
+          expectationTimesMs.remove(worker);
+        }
+      } else if (task.phase() == TaskReport.Phase.RUNNING) {
+        inputReportCounts.remove(task.task());
+      }
     }
   }
 
@@ -89,8 +116,13 @@ public final class ClientReachability {
       Incarnation previous = owners.put(route.task(), route.owner());
       if (previous != null && hasTopic(route.task())) {
         disturbanceMs = clockMs;
-        if (expectationTimesMs.containsKey(previous)) {
-          expectationTimesMs.putIfAbsent(route.owner(), clockMs);
+        boolean needsClients =
+            inputReportCounts.getOrDefault(route.task(), 0) >= MIN_INPUT_REPORT_COUNT
+                || unreachedVictims.contains(route.owner().node());
+        if (needsClients
+            && expectationTimesMs.containsKey(previous)
+            && expectationTimesMs.putIfAbsent(route.owner(), clockMs) == null) {
+          newOwners.add(route.owner());
         }
       }
     }
@@ -108,6 +140,7 @@ public final class ClientReachability {
     expectationTimesMs
         .values()
         .removeIf(timeMs -> nowMs - Math.max(timeMs, disturbanceMs) > 2 * MAX_CLIENT_TIMEOUT_MS);
+    newOwners.retainAll(expectationTimesMs.keySet());
     victimsByHost.values().removeIf(victim -> !quarantine.containsNode(victim));
     if (!refreshesByClient.isEmpty()
         && !new HashSet<>(owners.values())
@@ -142,6 +175,7 @@ public final class ClientReachability {
       if (refreshes.lastMs - refreshes.firstMs >= MIN_REFRESH_DURATION_MS
           && refreshes.lastMs - silenceStartMs >= MIN_SILENCE_MS) {
         victimsByHost.put(host, worker.node());
+        unreachedVictims.add(worker.node());
         quarantine.evictTemporarily(worker, "no client reaches it, and " + host + " keeps trying");
         return true;
       }

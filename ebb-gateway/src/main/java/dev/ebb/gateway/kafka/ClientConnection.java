@@ -55,6 +55,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   private final ConnectionTimeouts timeouts;
   private final ProducerPacer pacer;
   private final ClientObserver observer;
+  private final ClientObserver.Path path;
   private final ConnectionTable table;
   private final long id;
   private final long openNanos;
@@ -100,6 +101,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     this.parser = parser;
     this.budget = budget;
     this.observer = observer;
+    this.path = new TcpPath(channel);
     this.table = table;
     this.openNanos = loop.getNanoTime();
     this.timeouts = new ConnectionTimeouts(budget);
@@ -110,7 +112,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     var _ = tryAdoptRole(Role.OTHER);
-    observer.onBytesReceived();
+    observer.onBytesReceived(path);
     timeouts.onBytesReceived(((ByteBuf) message).readableBytes());
     input =
         ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(context.alloc(), input, (ByteBuf) message);

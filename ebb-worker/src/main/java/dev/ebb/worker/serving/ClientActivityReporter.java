@@ -7,27 +7,42 @@ import dev.ebb.cluster.io.AlignedTimer;
 import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.worker.topic.ClientObserver;
+import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
-/** Tells the leader about this worker's clients, in the packet of a heartbeat. */
+/**
+ * Tells the leader that clients reach this worker, in the packet of a heartbeat. When they fall
+ * silent, it probes the path of the last one, and resumes its reports unless that is interrupted.
+ * Clients that have ended, are slow or have nothing to send thus cause no suspicion.
+ */
 final class ClientActivityReporter implements ClientObserver, AutoCloseable {
   private static final int MAX_REPORTED_CLIENTS = 8;
   private static final int MAX_CLIENT_ID_LENGTH = 100;
 
+  /** A report before the first probe would delay the detection of a cut path. */
+  private static final long PROBE_DELAY_NANOS = Duration.ofMillis(1250).toNanos();
+
+  private final EventLoop loop;
   private final ControlPlane control;
   private final Cancellable timer;
   private final Set<ControlMessage.ClientActivity.Client> refreshingClients = new LinkedHashSet<>();
   private boolean hasReceivedBytes;
+  private @Nullable Path latestPath;
+  private @Nullable Cancellable probes;
+  private long silenceStartNanos;
 
   ClientActivityReporter(EventLoop loop, ControlPlane control) {
+    this.loop = loop;
     this.control = control;
     timer = new AlignedTimer(loop, ControlMessage.HEARTBEAT_INTERVAL, this::sendReport);
   }
 
   @Override
-  public void onBytesReceived() {
+  public void onBytesReceived(Path path) {
+    latestPath = path;
     hasReceivedBytes = true;
   }
 
@@ -47,14 +62,39 @@ final class ClientActivityReporter implements ClientObserver, AutoCloseable {
   @Override
   public void close() {
     timer.cancel();
+    stopProbes();
   }
 
   private void sendReport() {
-    if (hasReceivedBytes) {
+    if (checkReachability()) {
       control.reportClientActivity(
           new ControlMessage.ClientActivity(List.copyOf(refreshingClients)));
-      hasReceivedBytes = false;
       refreshingClients.clear();
+    }
+  }
+
+  private boolean checkReachability() {
+    if (hasReceivedBytes) {
+      hasReceivedBytes = false;
+      silenceStartNanos = loop.getNanoTime();
+      stopProbes();
+      return true;
+    }
+    if (latestPath == null) {
+      return false;
+    }
+    if (probes == null) {
+      probes = latestPath.startProbes();
+      return false;
+    }
+    return loop.getNanoTime() - silenceStartNanos >= PROBE_DELAY_NANOS
+        && !latestPath.isInterrupted();
+  }
+
+  private void stopProbes() {
+    if (probes != null) {
+      probes.cancel();
+      probes = null;
     }
   }
 }

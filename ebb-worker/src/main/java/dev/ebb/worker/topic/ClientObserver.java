@@ -1,10 +1,21 @@
 package dev.ebb.worker.topic;
 
+import dev.ebb.cluster.io.Cancellable;
+
 /** Learns from the gateway whether clients reach it. Calls come on the worker's loop. */
 public interface ClientObserver {
   ClientObserver NONE = new ClientObserver() {};
 
-  default void onBytesReceived() {}
+  /** The network path of one client connection. */
+  interface Path {
+    /** Probes the client's host after each idle second. It answers whatever the client does. */
+    Cancellable startProbes();
+
+    /** Returns whether the connection is open, and a probe or a response is not acknowledged. */
+    boolean isInterrupted();
+  }
+
+  default void onBytesReceived(Path path) {}
 
   /** Reports a running client's lookup of metadata or a coordinator, as follows each timeout. */
   default void onMetadataRefresh(String host, String clientId) {}

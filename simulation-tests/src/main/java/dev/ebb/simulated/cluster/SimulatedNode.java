@@ -27,6 +27,7 @@ import dev.ebb.simulation.Machine;
 import dev.ebb.simulation.SimulatedDisk;
 import dev.ebb.worker.Worker;
 import dev.ebb.worker.WorkerEnvironment;
+import dev.ebb.worker.topic.ClientObserver;
 import dev.ebb.worker.topic.TopicService;
 import dev.ebb.worker.warmup.WarmUpRunner;
 import java.time.Duration;
@@ -56,6 +57,7 @@ public final class SimulatedNode {
   private boolean isRunning;
   private long processId;
   private int clientBlockCount;
+  private boolean areClientsStalled;
   private int moveCount;
 
   SimulatedNode(SimulatedCluster cluster, NodeId id, boolean isCoordinator, boolean isWorker) {
@@ -105,6 +107,26 @@ public final class SimulatedNode {
     return () -> clientBlockCount--;
   }
 
+  /** Lets requests time out within their clients, as on a starved host, although the path works. */
+  public void stallClients() {
+    areClientsStalled = true;
+  }
+
+  /** Returns the path that {@link #blockClients} interrupts. */
+  public ClientObserver.Path getClientPath() {
+    return new ClientObserver.Path() {
+      @Override
+      public Cancellable startProbes() {
+        return () -> {};
+      }
+
+      @Override
+      public boolean isInterrupted() {
+        return clientBlockCount > 0;
+      }
+    };
+  }
+
   /** Has later starts report other IP addresses, as a replaced pod does. */
   public void changeIpAddresses() {
     moveCount++;
@@ -142,12 +164,12 @@ public final class SimulatedNode {
   /** Like {@link #call}. A worker that does not know the partition yet never answers. */
   public void callPartition(
       TopicService.TopicDescriptor topic, int partition, Consumer<TopicService> request) {
-    if (clientBlockCount > 0) {
+    if (clientBlockCount > 0 || areClientsStalled) {
       return;
     }
     call(
         service -> {
-          service.getClientObserver().onBytesReceived();
+          service.getClientObserver().onBytesReceived(getClientPath());
           if (service.getTopics().stream()
               .anyMatch(
                   known ->
