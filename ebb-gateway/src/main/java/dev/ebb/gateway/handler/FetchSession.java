@@ -22,8 +22,8 @@ final class FetchSession {
   private record Key(TopicDescriptor topic, int partition) {}
 
   private final BiFunction<TopicDescriptor, Consumer<PartitionReader>, PartitionReader> factory;
-  private final Map<Key, PartitionReader> readers = new HashMap<>();
-  private final SequencedSet<PartitionReader> activeReaders = new LinkedHashSet<>();
+  private Map<Key, PartitionReader> readers = new HashMap<>();
+  private SequencedSet<PartitionReader> activeReaders = new LinkedHashSet<>();
   private Runnable onChanged = () -> {};
   private int id = FetchMetadata.INVALID_SESSION_ID;
   private int nextEpoch;
@@ -130,7 +130,9 @@ final class FetchSession {
 
   void close() {
     readers.values().forEach(PartitionReader::close);
-    readers.clear();
+    // A cleared table keeps its capacity, and the session lasts as long as its connection.
+    readers = new HashMap<>();
+    activeReaders = new LinkedHashSet<>();
   }
 
   private void activateReader(PartitionReader reader) {

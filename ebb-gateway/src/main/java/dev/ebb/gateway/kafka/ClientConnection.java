@@ -57,6 +57,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   private final ClientObserver observer;
   private final ClientObserver.Path path;
   private final ConnectionTable table;
+  private final ClientScheduler.Client share;
   private final long id;
   private final long openNanos;
 
@@ -94,6 +95,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
       MemoryBudget budget,
       ClientObserver observer,
       ConnectionTable table,
+      ClientScheduler scheduler,
       Function<Runnable, ProducerPacer> pacerFactory) {
     this.session = session;
     this.loop = loop;
@@ -106,7 +108,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     this.openNanos = loop.getNanoTime();
     this.timeouts = new ConnectionTimeouts(budget);
     this.pacer = pacerFactory.apply(this::scheduleResume);
+    this.share = scheduler.createClient(this::resume);
     this.id = loop.getRandom().nextLong();
+    channel.config().setRecvByteBufAllocator(new LimitedReadAllocator(this::getMaxReadBytes));
   }
 
   @Override
@@ -236,17 +240,43 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     } catch (RuntimeException e) {
       closeAfterFailure(e);
     }
-    if (isClosed || !input.isReadable()) {
+    boolean needsInput =
+        !share.isWaiting()
+            && (nextReservation == null ? !isAtLimit() : nextReservation.isGranted());
+    trimInput(needsInput);
+    if (!hasInputEnded) {
+      channel.config().setAutoRead(needsInput);
+    } else if (needsInput || !(hasSentOneWayRequest || share.isWaiting())) {
+      close();
+    }
+  }
+
+  /** No budget covers spare capacity, such as that of an earlier and larger request. */
+  private void trimInput(boolean isGrowing) {
+    int size = input.readableBytes();
+    int maxSpareBytes = isGrowing ? size + Limits.GUARANTEED_BYTES_PER_CONNECTION : size / 8;
+    if (isClosed || size == 0) {
       discardInput();
+    } else if (input.capacity() - size > maxSpareBytes) {
+      ByteBuf trimmed = channel.alloc().ioBuffer(size).writeBytes(input);
+      discardInput();
+      input = trimmed;
     } else {
       input.discardSomeReadBytes();
     }
-    boolean needsInput = nextReservation == null ? !isAtLimit() : nextReservation.isGranted();
-    if (!hasInputEnded) {
-      channel.config().setAutoRead(needsInput);
-    } else if (needsInput || !hasSentOneWayRequest) {
-      close();
-    }
+  }
+
+  /** While requests wait for memory, reads stop where the next one can make its reservation. */
+  private int getMaxReadBytes() {
+    int reservedBytes =
+        nextReservation != null && nextReservation.isGranted() ? nextReservation.getSize() : 0;
+    int missingBytes =
+        reservedBytes
+            + Integer.BYTES
+            + Limits.GUARANTEED_BYTES_PER_CONNECTION
+            - input.readableBytes();
+    // Netty reads a closed socket to its end, whatever the connection needs.
+    return budget.hasWaitingRequests() && missingBytes > 0 ? missingBytes : Integer.MAX_VALUE;
   }
 
   private boolean isIdle() {
@@ -277,10 +307,13 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
       nextReservation = budget.reserveRequest(declaredSize, isIdle(), this::scheduleResume);
     }
     MemoryBudget.Reservation reservation = nextReservation;
+    return reservation.isGranted()
+        && input.readableBytes() >= reservation.getSize()
+        && share.tryRun(() -> startRequest(reservation));
+  }
+
+  private void startRequest(MemoryBudget.Reservation reservation) {
     int size = reservation.getSize();
-    if (!reservation.isGranted() || input.readableBytes() < size) {
-      return false;
-    }
     Request request = session.parseRequest(parser, input.readSlice(size).nioBuffer());
     if (!reservation.tryAddParsedBytes(request.heapBytes())) {
       throw new InvalidRequestException("too many requests with many partitions are in flight");
@@ -288,7 +321,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     if (!isRefused && !tryAdoptRole(Role.of(request.header().apiKey()))) {
       if (request.content().hasResponse()) {
         close(); // The client retries after its backoff.
-        return false;
+        return;
       }
       isRefused = true;
       shutdownOutput(); // No client resends these records, so those that it has sent are stored.
@@ -310,7 +343,6 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     bytesInFlight += size;
     request.handler().accept(exchange);
     nextReservation = null; // If the handler throws, close() releases it.
-    return true;
   }
 
   /** Returns false if the gateway has too many connections of {@code newRole}. */
@@ -374,11 +406,18 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
+  private void resume() {
+    writeResponses();
+    readRequests();
+  }
+
   private void writeResponses() {
     for (var iterator = exchanges.iterator(); iterator.hasNext(); ) {
-      ByteBuffer frame = iterator.next().prepareFrame();
+      PendingExchange exchange = iterator.next();
+      ByteBuffer frame = exchange.prepareFrame();
       if (frame != null && (isClosed || pacer.trySendResponse())) {
         iterator.remove();
+        exchange.responseFrame = null; // A handler may keep the exchange, as whenClosed() does.
         int size = frame.remaining();
         var _ = channel.write(Unpooled.wrappedBuffer(frame)).addListener(_ -> finishWrite(size));
       } else if (!isClosed) {
@@ -499,14 +538,14 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     @Nullable ByteBuffer prepareFrame() {
       Supplier<ApiMessage> factory = responseFactory;
       if (factory != null && (isClosed || pacer.canSendResponse())) {
-        responseFactory = null;
-        encodeResponse(factory);
+        var _ = share.tryRun(() -> encodeResponse(factory));
       }
       return responseFrame;
     }
 
     private void encodeResponse(Supplier<ApiMessage> factory) {
       interruptAction = null;
+      responseFactory = null;
       reservation.release();
       try {
         ApiMessage response = factory.get();

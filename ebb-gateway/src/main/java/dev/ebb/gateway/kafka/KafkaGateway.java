@@ -152,6 +152,7 @@ public final class KafkaGateway implements AutoCloseable {
           var parser =
               new RequestParser(
                   loop, service, localNode, budget, pendingBatches, remotePartitions, adminUrl);
+          var scheduler = new ClientScheduler(loop);
           connectionFactory =
               channel ->
                   new ClientConnection(
@@ -162,6 +163,7 @@ public final class KafkaGateway implements AutoCloseable {
                       budget,
                       observer,
                       connections,
+                      scheduler,
                       onReleased ->
                           new ProducerPacer(
                               loop,

@@ -37,6 +37,7 @@ final class FakePartition {
   boolean isRecovering;
   boolean isRestored;
   int leaderLookupCount;
+  Consumer<EventLoop> onRead = _ -> {};
 
   private final List<Long> senderIds = new CopyOnWriteArrayList<>();
   private final EventLoop loop;
@@ -94,6 +95,7 @@ final class FakePartition {
 
   FetchResult fetch(int node, long offset, int maxBytes) {
     readCount++;
+    onRead.accept(loop);
     if (!isServedBy(node)) {
       return new FetchResult.NotLeader();
     }

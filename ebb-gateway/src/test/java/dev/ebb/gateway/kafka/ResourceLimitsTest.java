@@ -5,11 +5,19 @@ import static dev.ebb.gateway.batch.Batches.encodeBatch;
 import static dev.ebb.gateway.batch.Batches.encodeValue;
 import static dev.ebb.gateway.batch.Batches.getOnlyPartition;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.awaitility.Awaitility.await;
 
 import dev.ebb.gateway.Limits;
 import dev.ebb.simulation.Fuzzer;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufAllocatorMetric;
+import io.netty.buffer.ByteBufAllocatorMetricProvider;
 import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryMXBean;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -172,6 +180,63 @@ class ResourceLimitsTest {
 
     cluster.advanceTimeouts(Limits.STALLED_WRITE_TIMEOUT.multipliedBy(2));
     await().until(() -> fetchSize(consumer) == fullSize);
+  }
+
+  @Test
+  void retainsNoResponseThatAConsumerHasReceived() throws IOException {
+    cluster.appendValues(0, Collections.nCopies(1000, "x".repeat(5000)));
+    long initialBytes = measureLiveHeap();
+
+    for (int count = 0; count < 40; count++) {
+      assertThat(fetchSize(connect())).isGreaterThan(Limits.MAX_FETCH_BYTES / 2);
+    }
+
+    assertThat(measureLiveHeap() - initialBytes).isLessThan(Limits.MAX_RESPONSE_BYTES_IN_FLIGHT);
+  }
+
+  @Test
+  void retainsNoBufferOfALargeRequestForTheStartOfTheNext() throws IOException {
+    var request = createProduceRequest(-1, new byte[Limits.MAX_BATCH_BYTES / 2]);
+    ByteBufAllocatorMetric metric =
+        ((ByteBufAllocatorMetricProvider) ByteBufAllocator.DEFAULT).metric();
+    long initialBytes = metric.usedDirectMemory();
+
+    for (int count = 0; count < 100; count++) {
+      RawClient producer = connect();
+      byte[] frame = producer.prepareFrame(request, 11);
+      producer.sendBytes(Arrays.copyOf(frame, frame.length - 1));
+      producer.sendBytes(new byte[] {frame[frame.length - 1], frame[0]});
+      producer.readResponse(ProduceResponseData.class);
+    }
+
+    assertThat(metric.usedDirectMemory() - initialBytes)
+        .isLessThan(Limits.MAX_REQUEST_BYTES_IN_FLIGHT);
+  }
+
+  @Test
+  void yieldsTheLoopToTheWorkerAmidManySlowRequests() throws IOException {
+    cluster.appendValues(0, List.of("value"));
+    for (int count = 0; count < 50; count++) {
+      assertResponsive(connect());
+    }
+    var readCountAtHeartbeat = new CompletableFuture<Integer>();
+
+    cluster.updatePartition(
+        0,
+        partition -> {
+          partition.onRead =
+              loop -> {
+                loop.execute(() -> readCountAtHeartbeat.complete(partition.readCount));
+                loop.awaitLatch(new CountDownLatch(1), Duration.ofMillis(10));
+              };
+          // The loop is blocked, so one poll returns all of these.
+          assertThatNoException().isThrownBy(this::sendFetchOnEachConnection);
+        });
+
+    for (RawClient client : clients) {
+      assertThat(client.skipResponse()).isTrue();
+    }
+    assertThat(readCountAtHeartbeat.join()).isLessThan(10);
   }
 
   @Test
@@ -349,6 +414,18 @@ class ResourceLimitsTest {
             .putInt(Limits.MAX_PRODUCE_REQUEST_BYTES)
             .array());
     return client;
+  }
+
+  private void sendFetchOnEachConnection() throws IOException {
+    for (RawClient client : clients) {
+      client.sendRequest(createFetchRequest(0), 12);
+    }
+  }
+
+  private static long measureLiveHeap() {
+    MemoryMXBean memory = ManagementFactory.getMemoryMXBean();
+    memory.gc();
+    return memory.getHeapMemoryUsage().getUsed();
   }
 
   private int countWithheldAcknowledgements() {
