@@ -47,6 +47,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   /** A client asks for metadata several times while it starts. */
   private static final long STARTUP_NANOS = Duration.ofSeconds(3).toNanos();
 
+  /** One read of the socket, and the TLS record that it completes. */
+  private static final int MAX_UNREQUESTED_BYTES = 96 << 10;
+
   private final EventLoop loop;
   private final Channel channel;
   private final ClientSession session;
@@ -74,6 +77,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   private long bytesInFlight;
 
   private long unsentBytes;
+
+  /** What the current poll has received although reads are suspended. */
+  private long unrequestedBytes;
 
   /** The requests with {@code acks=0} whose records are not yet durable. */
   private int oneWayRequestCount;
@@ -117,7 +123,12 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   public void channelRead(ChannelHandlerContext context, Object message) {
     var _ = tryAdoptRole(Role.OTHER);
     observer.onBytesReceived(path);
-    timeouts.onBytesReceived(((ByteBuf) message).readableBytes());
+    int byteCount = ((ByteBuf) message).readableBytes();
+    timeouts.onBytesReceived(byteCount);
+    unrequestedBytes += channel.config().isAutoRead() ? 0 : byteCount;
+    if (unrequestedBytes > MAX_UNREQUESTED_BYTES && !mayHaveOneWayInput()) {
+      close(); // The client has closed its socket, so Netty would read all that is left in it.
+    }
     input =
         ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(context.alloc(), input, (ByteBuf) message);
     readRequests();
@@ -126,6 +137,12 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
       // acknowledgement.
       channel.config().setOption(EpollChannelOption.TCP_QUICKACK, true);
     }
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    unrequestedBytes = 0;
+    trimInput();
   }
 
   /**
@@ -243,26 +260,31 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     boolean needsInput =
         !share.isWaiting()
             && (nextReservation == null ? !isAtLimit() : nextReservation.isGranted());
-    trimInput(needsInput);
     if (!hasInputEnded) {
       channel.config().setAutoRead(needsInput);
-    } else if (needsInput || !(hasSentOneWayRequest || share.isWaiting())) {
+    } else if (needsInput || !mayHaveOneWayInput()) {
       close();
+    }
+    if (isClosed || !input.isReadable()) {
+      discardInput();
+    } else {
+      input.discardSomeReadBytes();
     }
   }
 
+  /** The request that waits for the loop may be the first with {@code acks=0}. */
+  private boolean mayHaveOneWayInput() {
+    return hasSentOneWayRequest || share.isWaiting();
+  }
+
   /** No budget covers spare capacity, such as that of an earlier and larger request. */
-  private void trimInput(boolean isGrowing) {
+  private void trimInput() {
     int size = input.readableBytes();
-    int maxSpareBytes = isGrowing ? size + Limits.GUARANTEED_BYTES_PER_CONNECTION : size / 8;
-    if (isClosed || size == 0) {
-      discardInput();
-    } else if (input.capacity() - size > maxSpareBytes) {
+    int maxSpareBytes = channel.config().isAutoRead() ? size + Limits.GUARANTEED_BYTES_PER_CONNECTION : size / 8;
+    if (input.capacity() - size > maxSpareBytes) {
       ByteBuf trimmed = channel.alloc().ioBuffer(size).writeBytes(input);
       discardInput();
       input = trimmed;
-    } else {
-      input.discardSomeReadBytes();
     }
   }
 
@@ -275,7 +297,6 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
             + Integer.BYTES
             + Limits.GUARANTEED_BYTES_PER_CONNECTION
             - input.readableBytes();
-    // Netty reads a closed socket to its end, whatever the connection needs.
     return budget.hasWaitingRequests() && missingBytes > 0 ? missingBytes : Integer.MAX_VALUE;
   }
 
@@ -402,6 +423,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
             writeResponses();
             isResumeScheduled = false;
             readRequests();
+            trimInput();
           });
     }
   }
@@ -409,6 +431,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   private void resume() {
     writeResponses();
     readRequests();
+    trimInput();
   }
 
   private void writeResponses() {
