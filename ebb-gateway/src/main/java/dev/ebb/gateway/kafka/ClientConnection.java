@@ -280,7 +280,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   /** No budget covers spare capacity, such as that of an earlier and larger request. */
   private void trimInput() {
     int size = input.readableBytes();
-    int maxSpareBytes = channel.config().isAutoRead() ? size + Limits.GUARANTEED_BYTES_PER_CONNECTION : size / 8;
+    int maxSpareBytes =
+        channel.config().isAutoRead() ? size + Limits.GUARANTEED_BYTES_PER_CONNECTION : size / 8;
     if (input.capacity() - size > maxSpareBytes) {
       ByteBuf trimmed = channel.alloc().ioBuffer(size).writeBytes(input);
       discardInput();
@@ -330,7 +331,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     MemoryBudget.Reservation reservation = nextReservation;
     return reservation.isGranted()
         && input.readableBytes() >= reservation.getSize()
-        && share.tryRun(() -> startRequest(reservation));
+        && share.tryRun(peekApi(), () -> startRequest(reservation));
   }
 
   private void startRequest(MemoryBudget.Reservation reservation) {
@@ -391,6 +392,12 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
               || lookup.errorCode() == Errors.COORDINATOR_NOT_AVAILABLE.code();
       default -> false;
     };
+  }
+
+  /** Returns the API of the reserved request. Its parser refuses one that is unknown. */
+  private ApiKeys peekApi() {
+    short apiId = input.getShort(input.readerIndex());
+    return ApiKeys.hasId(apiId) ? ApiKeys.forId(apiId) : ApiKeys.API_VERSIONS;
   }
 
   private int peekRequestSize() {
@@ -561,7 +568,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     @Nullable ByteBuffer prepareFrame() {
       Supplier<ApiMessage> factory = responseFactory;
       if (factory != null && (isClosed || pacer.canSendResponse())) {
-        var _ = share.tryRun(() -> encodeResponse(factory));
+        var _ = share.tryRun(header.apiKey(), () -> encodeResponse(factory));
       }
       return responseFrame;
     }

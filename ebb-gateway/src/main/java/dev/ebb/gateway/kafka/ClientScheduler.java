@@ -2,27 +2,38 @@ package dev.ebb.gateway.kafka;
 
 import dev.ebb.cluster.io.EventLoop;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.Comparator;
-import java.util.PriorityQueue;
+import java.util.EnumMap;
+import java.util.Map;
 import java.util.Queue;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Shares the loop between the clients and the worker. One poll can return thousands of connections,
  * and serving all of them would delay the worker's heartbeats until it is fenced. So the clients
- * yield after each time slice, and then continue in the order of their fair shares.
+ * yield after each time slice. They then wait in one queue per API, and each queue gets equal time.
  */
 final class ClientScheduler {
   private static final long TIME_SLICE_NANOS = Duration.ofMillis(50).toNanos();
 
+  private static final class ApiQueue {
+    final Queue<Client> clients = new ArrayDeque<>();
+
+    /** The time that it has received, counted from the others' when it was last empty. */
+    long virtualNanos;
+  }
+
   private final EventLoop loop;
-  private final Queue<Client> waitingClients =
-      new PriorityQueue<>(Comparator.comparingLong(client -> client.virtualStartNanos));
+
+  /** The queues that have clients. */
+  private final Map<ApiKeys, ApiQueue> queues = new EnumMap<>(ApiKeys.class);
+
   private @Nullable Client resumedClient;
-  private boolean isSliceScheduled;
   private long usedNanos;
 
-  /** The {@link Client#virtualStartNanos} of the client that was resumed last. */
+  /** The {@link ApiQueue#virtualNanos} of the queue that was served last. */
   private long virtualNanos;
 
   ClientScheduler(EventLoop loop) {
@@ -34,32 +45,46 @@ final class ClientScheduler {
     return new Client(onResumed);
   }
 
-  private void scheduleSlice() {
-    if (!isSliceScheduled && !waitingClients.isEmpty()) {
-      isSliceScheduled = true;
+  private void enqueueClient(ApiKeys api, Client client) {
+    if (queues.isEmpty()) {
       loop.schedule(Duration.ZERO, this::runSlice);
     }
+    ApiQueue queue = queues.computeIfAbsent(api, _ -> new ApiQueue());
+    queue.virtualNanos = Math.max(queue.virtualNanos, virtualNanos);
+    queue.clients.add(client);
+    client.isWaiting = true;
   }
 
   private void runSlice() {
     usedNanos = 0;
-    while (usedNanos < TIME_SLICE_NANOS && !waitingClients.isEmpty()) {
-      Client client = waitingClients.remove();
-      client.isWaiting = false;
-      virtualNanos = client.virtualStartNanos;
-      resumedClient = client;
-      client.onResumed.run();
+    while (usedNanos < TIME_SLICE_NANOS && !queues.isEmpty()) {
+      ApiQueue queue =
+          queues.values().stream()
+              .min(Comparator.comparingLong(candidate -> candidate.virtualNanos))
+              .orElseThrow();
+      virtualNanos = queue.virtualNanos;
+      long initialNanos = usedNanos;
+      resumeClient(queue.clients.remove());
+      queue.virtualNanos += usedNanos - initialNanos;
+      if (queue.clients.isEmpty()) {
+        queues.values().remove(queue);
+      }
     }
+    if (!queues.isEmpty()) {
+      loop.schedule(Duration.ZERO, this::runSlice);
+    }
+  }
+
+  private void resumeClient(Client client) {
+    client.isWaiting = false;
+    resumedClient = client;
+    client.onResumed.run();
     resumedClient = null;
-    isSliceScheduled = false;
-    scheduleSlice();
   }
 
   /** One connection's share of the loop. */
   final class Client {
     private final Runnable onResumed;
-    private long lastCostNanos;
-    private long virtualStartNanos;
     private boolean isWaiting;
 
     private Client(Runnable onResumed) {
@@ -70,26 +95,18 @@ final class ClientScheduler {
       return isWaiting;
     }
 
-    /** Runs {@code work} now, or returns false and queues this client. */
-    @SuppressWarnings("ReferenceEquality")
-    boolean tryRun(Runnable work) {
+    /** Runs {@code work} for a request of {@code api} now, or queues this client and is false. */
+    boolean tryRun(ApiKeys api, Runnable work) {
       if (isWaiting) {
         return false;
       }
-      if (usedNanos >= TIME_SLICE_NANOS || (resumedClient != this && !waitingClients.isEmpty())) {
-        isWaiting = true;
-        virtualStartNanos = virtualNanos + lastCostNanos;
-        waitingClients.add(this);
-        scheduleSlice();
+      if (usedNanos >= TIME_SLICE_NANOS || !(queues.isEmpty() || equals(resumedClient))) {
+        enqueueClient(api, this);
         return false;
       }
       long startNanos = loop.getNanoTime();
-      try {
-        work.run();
-      } finally {
-        lastCostNanos = loop.getNanoTime() - startNanos;
-        usedNanos += lastCostNanos;
-      }
+      work.run();
+      usedNanos += loop.getNanoTime() - startNanos;
       return true;
     }
   }

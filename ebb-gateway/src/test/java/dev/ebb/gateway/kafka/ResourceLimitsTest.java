@@ -14,8 +14,6 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufAllocatorMetric;
 import io.netty.buffer.ByteBufAllocatorMetricProvider;
 import java.io.IOException;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CountDownLatch;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryMXBean;
 import java.nio.ByteBuffer;
@@ -24,6 +22,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
@@ -237,6 +237,36 @@ class ResourceLimitsTest {
       assertThat(client.skipResponse()).isTrue();
     }
     assertThat(readCountAtHeartbeat.join()).isLessThan(10);
+  }
+
+  @Test
+  void answersOtherApisAmidManySlowRequests() throws IOException {
+    cluster.appendValues(0, List.of("value"));
+    for (int count = 0; count < 100; count++) {
+      assertResponsive(connect());
+    }
+    var earlierReadCount = new AtomicInteger();
+    try (var producer = new RawClient(cluster.getPort(0))) {
+      assertResponsive(producer);
+      var write = createProduceRequest(0, encodeValue(0, "x"));
+
+      cluster.updatePartition(
+          0,
+          partition -> {
+            partition.onRead =
+                loop -> {
+                  if (partition.getSenderIds().isEmpty()) {
+                    earlierReadCount.incrementAndGet();
+                    loop.awaitLatch(new CountDownLatch(1), Duration.ofMillis(10));
+                  }
+                };
+            assertThatNoException().isThrownBy(this::sendFetchOnEachConnection);
+            assertThatNoException().isThrownBy(() -> producer.sendRequest(write, 11));
+          });
+
+      assertThat(producer.skipResponse()).isTrue();
+    }
+    assertThat(earlierReadCount).hasValueLessThan(30);
   }
 
   @Test
