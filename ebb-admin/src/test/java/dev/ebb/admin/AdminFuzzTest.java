@@ -21,6 +21,7 @@ import dev.ebb.simulation.Simulation;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -43,7 +44,7 @@ class AdminFuzzTest {
             loop,
             network,
             simulation.getObjectStore(),
-            new StandbyPoolProvisioner(loop, Duration.ZERO, /* coordinatorCount= */ 0));
+            new StandbyPoolProvisioner(loop, Duration.ZERO, /* coordinators= */ Set::of));
     Coordinator coordinator =
         simulation.await(
             Coordinator.start(

@@ -5,6 +5,7 @@ import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.Outcome;
 import dev.ebb.cluster.control.ControlMessage;
+import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.metadata.ClusterSeed;
 import dev.ebb.cluster.metadata.Command;
@@ -14,6 +15,7 @@ import dev.ebb.coordinator.consensus.Consensus.Leadership;
 import dev.ebb.coordinator.failure.LeadershipHandover;
 import dev.ebb.coordinator.history.HistoryVerifier;
 import dev.ebb.coordinator.history.RecoveryReport;
+import dev.ebb.coordinator.history.StoreHandover;
 import dev.ebb.coordinator.state.ClusterState;
 import dev.ebb.coordinator.timeline.History;
 import dev.ebb.coordinator.timeline.ObservedFailures;
@@ -46,12 +48,14 @@ public final class Coordinator implements AutoCloseable {
   private final ControlServer server;
   private final UsageMeter usage;
   private final LeadershipHandover handover;
+  private final StoreHandover storeHandover;
   private final ObservedFailures observedFailures;
   private ClusterState state = new ClusterState();
   private Leadership leadership = Leadership.UNKNOWN;
   private @Nullable NodeId previousLeader;
   private @Nullable Proposer proposer;
   private @Nullable HistoryVerifier verifier;
+  private @Nullable Cancellable storeWatch;
   private @Nullable Leader leader;
   private boolean isDeploying;
   private boolean isClosed;
@@ -71,6 +75,7 @@ public final class Coordinator implements AutoCloseable {
     this.usage = new UsageMeter(loop);
     this.observedFailures = new ObservedFailures(loop);
     this.handover = new LeadershipHandover(loop, consensus);
+    this.storeHandover = new StoreHandover(loop, consensus);
   }
 
   /**
@@ -272,6 +277,7 @@ public final class Coordinator implements AutoCloseable {
             environment.objectStore(),
             getCoordinatorIds(),
             this::updateRole);
+    storeWatch = storeHandover.watchTerm(Objects.requireNonNull(leadership.leader()), verifier);
     server.listWaitingSubscriptions().forEach(verifier::verifySubscription);
   }
 
@@ -339,7 +345,8 @@ public final class Coordinator implements AutoCloseable {
 
   private void stopLeading() {
     stopServing();
-    if (proposer != null && verifier != null) {
+    if (proposer != null && verifier != null && storeWatch != null) {
+      storeWatch.cancel();
       verifier.close();
       proposer.close();
     }
@@ -393,6 +400,11 @@ public final class Coordinator implements AutoCloseable {
       state = ClusterState.fromSnapshot(snapshot);
       usage.update(state, false);
       updateRole();
+    }
+
+    @Override
+    public long getGeneration() {
+      return state.getDeployment() == null ? 0 : 1 + state.getRecovery().getFirstVersion();
     }
 
     @Override

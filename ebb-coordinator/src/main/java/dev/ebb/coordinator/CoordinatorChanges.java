@@ -36,13 +36,16 @@ final class CoordinatorChanges {
    * A process may run although its Raft log has failed, so only a new entry shows who takes part.
    */
   private CompletableFuture<Set<NodeId>> findCurrentFollowers() {
-    Set<NodeId> running =
-        consensus.getMembers().keySet().stream()
-            .filter(node -> !node.equals(leader) && isRunning(node))
-            .collect(Collectors.toSet());
+    Set<NodeId> running = listRunningFollowers();
     return proposer
         .submit(Proposer.NO_OPERATION)
         .thenCompose(_ -> consensus.findCurrentFollowers(running));
+  }
+
+  private Set<NodeId> listRunningFollowers() {
+    return consensus.getMembers().keySet().stream()
+        .filter(node -> !node.equals(leader) && isRunning(node))
+        .collect(Collectors.toSet());
   }
 
   private List<CoordinatorStatus> listStatuses(Set<NodeId> followers) {
@@ -112,7 +115,9 @@ final class CoordinatorChanges {
   }
 
   CompletableFuture<Void> handOverLeadership() {
-    return transferToEarliest(consensus.getMembers().keySet());
+    return consensus
+        .findCurrentFollowers(listRunningFollowers())
+        .thenCompose(this::transferToEarliest);
   }
 
   /** Prefers the earliest to have joined, since a JVM that has just started is busy compiling. */

@@ -7,8 +7,14 @@ import static org.assertj.core.api.Assertions.within;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.control.CoordinatorClient;
 import dev.ebb.cluster.control.CoordinatorList;
+import dev.ebb.cluster.metadata.Member;
+import dev.ebb.coordinator.provision.StandbyPoolProvisioner;
 import dev.ebb.simulation.Machine;
 import java.time.Duration;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -40,6 +46,33 @@ class CoordinatorChangesTest {
     assertThat(cluster.simulation.await(cluster.getCoordinator(0).listCoordinators()))
         .map(CoordinatorStatus::state)
         .containsExactly("leader", "follower", "down");
+  }
+
+  @Test
+  void handsOverToACoordinatorWhoseRaftLogWorks() {
+    cluster.consensus.transfersLeadership = true;
+    cluster.consensus.failedLogs.add(new NodeId(1));
+
+    cluster.simulation.await(cluster.getCoordinator(0).handOverLeadership());
+
+    assertThat(cluster.consensus.getLeader()).isEqualTo(new NodeId(2));
+  }
+
+  @Test
+  void standbyPoolWaitsOnlyForThePresentCoordinators() {
+    var coordinators = new HashSet<>(Set.of(new NodeId(9)));
+    var pool =
+        new StandbyPoolProvisioner(
+            cluster.getMachine(0).getLoop(), Duration.ZERO, () -> coordinators);
+    var pooled = new TestCluster(2, 2, true);
+    List.of(3, 4, 5).forEach(pooled::startNode);
+    pooled.waitForWorkers(2);
+    Collection<Member> members = pooled.getNode(5).client.getMembers();
+    assertThat(pool.selectNode(Set.of(), members)).isEmpty();
+
+    coordinators.clear();
+
+    assertThat(pool.selectNode(Set.of(), members)).isPresent();
   }
 
   @Test

@@ -22,6 +22,7 @@ final class FakeConsensusGroup {
 
   SortedMap<NodeId, Address> addresses;
 
+  boolean transfersLeadership;
   final Set<NodeId> failedLogs = new HashSet<>();
   private final List<byte[]> log = new ArrayList<>();
   private final Map<NodeId, GroupMember> members = new TreeMap<>();
@@ -39,6 +40,10 @@ final class FakeConsensusGroup {
     leader = node;
     term++;
     members.values().forEach(member -> member.loop.execute(member::announceLeader));
+  }
+
+  NodeId getLeader() {
+    return leader;
   }
 
   int getEntryCount() {
@@ -108,6 +113,14 @@ final class FakeConsensusGroup {
       var current = new HashSet<>(followers);
       current.removeAll(failedLogs);
       return CompletableFuture.completedFuture(current);
+    }
+
+    @Override
+    public CompletableFuture<Void> transferLeadership(NodeId successor) {
+      if (transfersLeadership && !failedLogs.contains(successor)) {
+        electLeader(successor);
+      }
+      return CompletableFuture.completedFuture(null);
     }
 
     @Override

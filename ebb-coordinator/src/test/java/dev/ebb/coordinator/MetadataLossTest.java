@@ -9,6 +9,8 @@ import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The coordinators return with a Raft log that lacks committed entries. */
 class MetadataLossTest {
@@ -159,6 +161,22 @@ class MetadataLossTest {
     cluster.runForMillis(5000);
     assertThat(store.listObjects("")).containsExactly("backup.index");
     assertNotServing("it is not the store of cluster");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void handsOverUntilALeaderHasTheClustersStore(boolean isStoreReachable) {
+    var other = new TestCluster(2, 2, false);
+    other.waitForWorkers(2);
+    other.simulation.getObjectStore().setAvailable(isStoreReachable);
+    cluster.storesByCoordinator.put(0, other.simulation.getObjectStore());
+    cluster.storesByCoordinator.put(1, other.simulation.getObjectStore());
+    cluster.consensus.transfersLeadership = true;
+
+    restartCoordinators(cluster.consensus.getEntryCount());
+
+    cluster.waitForStatus(20, status -> status.isLeader() && status.isReady());
+    assertThat(cluster.consensus.getLeader().value()).isEqualTo(2);
   }
 
   private void restartCoordinators(int entryCount) {

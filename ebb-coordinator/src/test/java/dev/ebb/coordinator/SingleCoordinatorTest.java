@@ -16,6 +16,7 @@ import dev.ebb.simulation.Simulation;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -71,7 +72,7 @@ class SingleCoordinatorTest {
             loop,
             machine.getNetwork(),
             simulation.getObjectStore(),
-            new StandbyPoolProvisioner(loop, Duration.ZERO, /* coordinatorCount= */ 0));
+            new StandbyPoolProvisioner(loop, Duration.ZERO, /* coordinators= */ Set::of));
     return simulation.await(
         Coordinator.start(
             environment,

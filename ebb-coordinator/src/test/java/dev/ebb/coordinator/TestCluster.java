@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.ebb.cluster.Address;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.io.EventLoop;
+import dev.ebb.cluster.io.ObjectStore;
 import dev.ebb.cluster.metadata.ClusterSeed;
 import dev.ebb.cluster.metadata.Deployment;
 import dev.ebb.cluster.metadata.Member;
@@ -39,12 +40,14 @@ final class TestCluster {
   /** The next starts succeed without an effect, as for a pod whose machine has failed. */
   int ignoredStartCount;
 
+  /** The object stores with which coordinators start instead of the cluster's. */
+  final Map<Integer, ObjectStore> storesByCoordinator = new TreeMap<>();
+
   private final CoordinatorConfig config;
   private final boolean hasStandbyPool;
   private final Map<Integer, Machine> machines = new TreeMap<>();
   private final Map<Integer, FakeNode> nodes = new TreeMap<>();
   private final Map<Integer, Coordinator> coordinators = new TreeMap<>();
-  private int leaderId;
 
   TestCluster(long seed, int workerCount, boolean hasStandbyPool) {
     this(seed, workerCount, workerCount, hasStandbyPool);
@@ -95,15 +98,19 @@ final class TestCluster {
     EventLoop loop = machine.getLoop();
     boolean isCoordinator = id < COORDINATOR_COUNT;
     if (isCoordinator) {
+      Consensus member = consensus.createMember(new NodeId(id), loop);
       Provisioner provisioner =
           hasStandbyPool
-              ? new StandbyPoolProvisioner(loop, PROVISIONING_DELAY, /* coordinatorCount= */ 0)
+              ? new StandbyPoolProvisioner(
+                  loop, PROVISIONING_DELAY, () -> member.getMembers().keySet())
               : new ProcessProvisioner();
-      Consensus member = consensus.createMember(new NodeId(id), loop);
       Supplier<Deployment> deployment = () -> Fixtures.createDeployment(TASK_COUNT);
       var environment =
           new CoordinatorEnvironment(
-              loop, machine.getNetwork(), simulation.getObjectStore(), provisioner);
+              loop,
+              machine.getNetwork(),
+              storesByCoordinator.getOrDefault(id, simulation.getObjectStore()),
+              provisioner);
       loop.whenSucceeded(
           Coordinator.start(environment, member, () -> new ClusterSeed(deployment.get()), config),
           coordinator -> coordinators.put(id, coordinator));
@@ -123,17 +130,19 @@ final class TestCluster {
   }
 
   void electLeader(int id) {
-    leaderId = id;
     consensus.electLeader(new NodeId(id));
   }
 
   ClusterStatus getStatus() {
+    int leaderId = consensus.getLeader().value();
     simulation.runUntil(() -> coordinators.containsKey(leaderId), Duration.ofSeconds(1));
     return simulation.await(getCoordinator(leaderId).getStatus());
   }
 
   void scale(int workerCount) {
-    simulation.await(getCoordinator(leaderId).submit(new OperatorRequest.Scale(workerCount)));
+    simulation.await(
+        getCoordinator(consensus.getLeader().value())
+            .submit(new OperatorRequest.Scale(workerCount)));
   }
 
   void runForMillis(long millis) {

@@ -32,6 +32,7 @@ import dev.ebb.coordinator.CoordinatorConfig;
 import dev.ebb.coordinator.CoordinatorEnvironment;
 import dev.ebb.coordinator.consensus.ClusterIdentity;
 import dev.ebb.coordinator.consensus.RatisConsensus;
+import dev.ebb.coordinator.history.MetadataStore;
 import dev.ebb.coordinator.provision.Provisioner;
 import dev.ebb.gateway.rpc.TopicClient;
 import java.io.IOException;
@@ -255,13 +256,13 @@ public final class NodeCommand implements Callable<Integer> {
     Supplier<ClusterSeed> seed = prepareSeed(store, identity, workers.max());
 
     var loop = new NettyEventLoop("coordinator", Failures::halt);
+    var consensus = new RatisConsensus(loop, network, options.createRaftConfig(), identity);
     Provisioner provisioner =
         provisionerOptions.createProvisioner(
             loop,
             network,
-            options.getCoordinators().getAddresses().keySet(),
+            () -> consensus.getMembers().keySet(),
             scalingOptions.getProvisionDelay());
-    var consensus = new RatisConsensus(loop, network, options.createRaftConfig(), identity);
     var environment = new CoordinatorEnvironment(loop, network, store, provisioner);
     Coordinator coordinator = awaitStart(Coordinator.start(environment, consensus, seed, config));
     AdminService.listen(loop, network, coordinator);
@@ -270,7 +271,27 @@ public final class NodeCommand implements Callable<Integer> {
         CoordinatorClient.fetchView(loop, network, options.getCoordinators()).join();
     pipelineOptions.checkResumable(view, workers.max());
     identity.storeClusterId(view.clusterId());
+    // The store may hang, and a coordinator must run without it.
+    Thread.ofPlatform()
+        .name("store-check")
+        .daemon()
+        .start(() -> checkStore(store, view.clusterId()));
     return coordinator;
+  }
+
+  /** Ends the process if {@code store} has the metadata of another cluster. */
+  private static void checkStore(ObjectStore store, String clusterId) {
+    try {
+      String owner = new MetadataStore(store).findClusterId().orElse(clusterId);
+      if (!owner.equals(clusterId)) {
+        Failures.halt(
+            new ConfigurationException(
+                "--store belongs to cluster %s, but --coordinators names cluster %s"
+                    .formatted(owner, clusterId)));
+      }
+    } catch (IOException | UncheckedIOException failure) {
+      LOG.warn("Cannot check that --store belongs to this cluster: {}", failure.toString());
+    }
   }
 
   /** A node that belongs to a cluster creates none, so its pipeline options need not be valid. */

@@ -27,7 +27,7 @@ final class LaunchingProvisioner implements Provisioner {
 
   private final EventLoop loop;
   private final WorkerLauncher launcher;
-  private final Set<NodeId> coordinators;
+  private final Supplier<Set<NodeId>> coordinators;
   private final Duration provisionDelay;
   private final Duration startTime;
 
@@ -45,7 +45,7 @@ final class LaunchingProvisioner implements Provisioner {
   LaunchingProvisioner(
       EventLoop loop,
       WorkerLauncher launcher,
-      Set<NodeId> coordinators,
+      Supplier<Set<NodeId>> coordinators,
       Duration provisionDelay,
       Duration startTime) {
     this.loop = loop;
@@ -66,7 +66,7 @@ final class LaunchingProvisioner implements Provisioner {
   @Override
   public CompletableFuture<Void> startWorker(NodeId node) {
     startedNodes.add(node);
-    return coordinators.contains(node)
+    return coordinators.get().contains(node)
         ? CompletableFuture.completedFuture(null)
         : scheduleCall(provisionDelay, () -> launcher.startWorker(node));
   }
@@ -75,7 +75,7 @@ final class LaunchingProvisioner implements Provisioner {
   @Override
   public CompletableFuture<Void> releaseWorker(
       NodeId node, Supplier<CompletableFuture<?>> leadershipCheck) {
-    if (coordinators.contains(node)) {
+    if (coordinators.get().contains(node)) {
       return CompletableFuture.completedFuture(null);
     }
     var stopped = new CompletableFuture<Void>();

@@ -9,6 +9,7 @@ import dev.ebb.coordinator.provision.Provisioner;
 import dev.ebb.coordinator.provision.StandbyPoolProvisioner;
 import java.time.Duration;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -53,12 +54,16 @@ public final class ProvisionerOptions {
     return supervisorAddress != null;
   }
 
+  /** {@code coordinators} returns the present members of Raft, and is called on {@code loop}. */
   public Provisioner createProvisioner(
-      EventLoop loop, Network network, Set<NodeId> coordinators, Duration provisionDelay) {
+      EventLoop loop,
+      Network network,
+      Supplier<Set<NodeId>> coordinators,
+      Duration provisionDelay) {
     WorkerLauncher launcher = createLauncher(loop, network);
     Duration startTime = isSupervised() ? PROCESS_START_TIME : workerStartTime;
     return launcher == null
-        ? new StandbyPoolProvisioner(loop, provisionDelay, coordinators.size())
+        ? new StandbyPoolProvisioner(loop, provisionDelay, coordinators)
         : new LaunchingProvisioner(loop, launcher, coordinators, provisionDelay, startTime);
   }
 

@@ -6,6 +6,7 @@ import dev.ebb.cluster.NodeId;
 import dev.ebb.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -15,6 +16,7 @@ class LaunchingProvisionerTest {
   private static final NodeId FIRST_NODE = new NodeId(1);
 
   private final Simulation simulation = new Simulation(1);
+  private final Set<NodeId> coordinators = new HashSet<>();
   private final List<String> calls = new ArrayList<>();
 
   @Test
@@ -70,11 +72,24 @@ class LaunchingProvisionerTest {
     assertThat(provisioner.selectNode(Set.of(), List.of())).contains(FIRST_NODE);
   }
 
+  @Test
+  void startsTheIdOfARemovedCoordinator() {
+    coordinators.add(FIRST_NODE);
+    LaunchingProvisioner provisioner = createProvisioner(new RecordingLauncher());
+    simulation.await(provisioner.startWorker(FIRST_NODE));
+    assertThat(calls).isEmpty();
+
+    coordinators.clear();
+    simulation.await(provisioner.startWorker(FIRST_NODE));
+
+    assertThat(calls).containsExactly("start");
+  }
+
   private LaunchingProvisioner createProvisioner(WorkerLauncher launcher) {
     return new LaunchingProvisioner(
         simulation.addMachine("leader").getLoop(),
         launcher,
-        Set.of(),
+        () -> coordinators,
         Duration.ZERO,
         Duration.ZERO);
   }

@@ -61,6 +61,14 @@ public interface Consensus extends AutoCloseable {
 
     void restoreSnapshot(byte[] snapshot);
 
+    /**
+     * Returns 0 until the entries have created a cluster, and a higher number after each recovery.
+     * A recovery continues another log, so logs of different generations may contradict each other.
+     */
+    default long getGeneration() {
+      return 0;
+    }
+
     void onLeadershipChanged(Leadership leadership);
 
     /** Reports that {@link Consensus#getMembers} has changed. */

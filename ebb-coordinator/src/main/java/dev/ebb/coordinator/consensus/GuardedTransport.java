@@ -35,15 +35,18 @@ import org.jspecify.annotations.Nullable;
 final class GuardedTransport implements RpcType {
   private static final String FACTORY_KEY = "ebb.factory";
 
-  /** Runs before each message leaves this member. */
+  /** Runs before each message leaves this member, or before it serves a request. */
   interface SendHook {
     void prepareSend() throws IOException;
   }
 
   static Parameters createParameters(
-      RaftFloor floor, SendHook hook, Function<RaftServer, RaftServerRpc> rpcFactory) {
+      RaftFloor floor,
+      SendHook receiverCheck,
+      SendHook hook,
+      Function<RaftServer, RaftServerRpc> rpcFactory) {
     var parameters = new Parameters();
-    parameters.put(FACTORY_KEY, new Factory(rpcFactory, floor, hook), Factory.class);
+    parameters.put(FACTORY_KEY, new Factory(rpcFactory, floor, receiverCheck, hook), Factory.class);
     return parameters;
   }
 
@@ -60,10 +63,16 @@ final class GuardedTransport implements RpcType {
   private static final class Factory implements ServerFactory {
     private final Function<RaftServer, RaftServerRpc> rpcFactory;
     private final RaftFloor floor;
+    private final SendHook receiverCheck;
     private final SendHook hook;
     private final Map<RaftPeerId, FollowerInfo> followers = new ConcurrentHashMap<>();
 
-    Factory(Function<RaftServer, RaftServerRpc> rpcFactory, RaftFloor floor, SendHook hook) {
+    Factory(
+        Function<RaftServer, RaftServerRpc> rpcFactory,
+        RaftFloor floor,
+        SendHook receiverCheck,
+        SendHook hook) {
+      this.receiverCheck = receiverCheck;
       this.rpcFactory = rpcFactory;
       this.floor = floor;
       this.hook = hook;
@@ -76,7 +85,8 @@ final class GuardedTransport implements RpcType {
 
     @Override
     public RaftServerRpc newRaftServerRpc(RaftServer server) {
-      RaftServer inbound = createProxy(RaftServer.class, server, () -> {}, hook, result -> result);
+      RaftServer inbound =
+          createProxy(RaftServer.class, server, receiverCheck, hook, result -> result);
       return createProxy(
           RaftServerRpc.class, rpcFactory.apply(inbound), hook, () -> {}, this::correctResult);
     }

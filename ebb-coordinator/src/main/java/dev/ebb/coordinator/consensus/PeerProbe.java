@@ -13,8 +13,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -42,8 +44,13 @@ final class PeerProbe implements AutoCloseable {
   private final ClusterIdentity identity;
   private final NodeId self;
   private final LocalWitness witness;
+  private final Configuration stored;
+  private final Supplier<Map<NodeId, Address>> contacts;
   private final Consumer<RaftPosition> onFloor;
+
+  /** The other members, and the contacts. */
   private final List<Peer> peers = new ArrayList<>();
+
   private final Cancellable poller;
 
   /** That of the most current log so far. The member's own may be as old as its disk. */
@@ -52,14 +59,26 @@ final class PeerProbe implements AutoCloseable {
   private int pollCount;
 
   /** The members as of a log's position. */
-  record Configuration(RaftPosition position, Map<NodeId, Address> members) {}
+  record Configuration(RaftPosition position, Map<NodeId, Address> members, long generation) {
+    boolean isBehind(Configuration other) {
+      return generation == other.generation
+          ? position.isLogBehind(other.position)
+          : generation < other.generation;
+    }
+  }
 
-  /** Starts to query the other members, and calls {@code onFloor} once. */
+  /**
+   * Starts to query the other members, and calls {@code onFloor} once.
+   *
+   * @param contacts nodes that may have replaced the stored members. Their answers count only once
+   *     a more current log names them.
+   */
   PeerProbe(
       EventLoop loop,
       Network network,
       NodeId self,
       Configuration stored,
+      Supplier<Map<NodeId, Address>> contacts,
       LocalWitness witness,
       ClusterIdentity identity,
       Consumer<RaftPosition> onFloor) {
@@ -69,6 +88,8 @@ final class PeerProbe implements AutoCloseable {
     this.witness = witness;
     this.identity = identity;
     this.onFloor = onFloor;
+    this.contacts = contacts;
+    this.stored = stored;
     configuration = stored;
     witness.verifyDisk(stored.position());
     poller = loop.schedulePeriodically(POLL_INTERVAL, this::poll);
@@ -77,6 +98,10 @@ final class PeerProbe implements AutoCloseable {
 
   Map<NodeId, Address> getMembers() {
     return configuration.members();
+  }
+
+  Configuration getConfiguration() {
+    return configuration;
   }
 
   /** Returns why there is no floor yet. */
@@ -93,8 +118,16 @@ final class PeerProbe implements AutoCloseable {
       return "its --coordinators lists %s, but that of %s lists %s"
           .formatted(getMembers().keySet(), dissenter.sender(), dissenter.members().keySet());
     }
+    if (hasSeveralGenerations()) {
+      return "some Raft logs are from before 'ebb recover', and their nodes need an empty --data;"
+          + " the generations are "
+          + listGenerations();
+    }
     return "its disk may be old, and it has no answer from "
-        + peers.stream().filter(peer -> peer.answer == null).map(peer -> peer.node).toList();
+        + peers.stream()
+            .filter(peer -> peer.answer == null && (peer.isMember() || isAwaitingContacts()))
+            .map(peer -> peer.node)
+            .toList();
   }
 
   @Override
@@ -105,6 +138,7 @@ final class PeerProbe implements AutoCloseable {
 
   private void poll() {
     pollCount++;
+    updatePeers();
     peers.forEach(Peer::sendQuery);
     finishIfDecided();
   }
@@ -130,7 +164,9 @@ final class PeerProbe implements AutoCloseable {
     }
     if (witnessedFloor != null && isMember() && isQuorum(1 + countConfirmations(answers))) {
       finish(witnessedFloor, answers);
-    } else if (answers.size() == peers.size()
+    } else if (hasSeveralGenerations() || isAwaitingContacts()) {
+      return;
+    } else if (answers.size() == peers.stream().filter(Peer::isMember).count()
         || ((pollCount >= POLLS_UNTIL_QUORUM_SUFFICES || !isMember())
             && hasLiveQuorum(answers, floor.term()))) {
       finish(floor, answers);
@@ -152,21 +188,59 @@ final class PeerProbe implements AutoCloseable {
 
   private void processAnswer(Answer answer) {
     long token = witness.getOwnToken();
-    if (witness.findFloor() != null && answer.tokens().getOrDefault(self, token) != token) {
+    if (witness.findFloor() != null
+        && getMembers().containsKey(answer.sender())
+        && answer.tokens().getOrDefault(self, token) != token) {
       witness.invalidate(); // This id has run with another disk since.
       peers.forEach(Peer::disconnect);
       return;
     }
-    if (configuration.position().isLogBehind(answer.position())
-        && listClusterIds().distinct().count() <= 1) {
-      configuration = new Configuration(answer.position(), answer.members());
+    var answered =
+        new Configuration(
+            answer.position(),
+            answer.members(),
+            Objects.requireNonNullElse(answer.generation(), configuration.generation()));
+    if (configuration.isBehind(answered)
+        && Stream.concat(listClusterIds(), Stream.ofNullable(answer.clusterId())).distinct().count()
+            <= 1) {
+      configuration = answered;
       updatePeers();
     }
     finishIfDecided();
   }
 
+  /**
+   * Without a leader among the members, a contact may know that they have changed. A sole member
+   * has no other source, so its wait has no timeout.
+   */
+  private boolean isAwaitingContacts() {
+    return (pollCount < POLLS_UNTIL_QUORUM_SUFFICES || (isMember() && isQuorum(1)))
+        && listAnswers().stream().noneMatch(Answer::isLeader)
+        && peers.stream().anyMatch(peer -> !peer.isMember() && peer.answer == null);
+  }
+
+  /** No floor can be derived until the earlier logs are discarded. See {@link ReplacedLog}. */
+  private boolean hasSeveralGenerations() {
+    return listGenerations().values().stream().distinct().count() > 1;
+  }
+
+  /** Omits empty logs, which can continue any generation. */
+  private Map<NodeId, Long> listGenerations() {
+    var generations = new TreeMap<NodeId, Long>();
+    if (stored.position().hasEntries()) {
+      generations.put(self, stored.generation());
+    }
+    for (Answer answer : listAnswers()) {
+      if (answer.generation() != null && answer.position().hasEntries()) {
+        generations.put(answer.sender(), answer.generation());
+      }
+    }
+    return generations;
+  }
+
   private void updatePeers() {
-    var missing = new TreeMap<>(getMembers());
+    var missing = new TreeMap<>(contacts.get());
+    missing.putAll(getMembers());
     missing.remove(self);
     for (Peer peer : List.copyOf(peers)) {
       Address address = missing.get(peer.node);
@@ -186,7 +260,7 @@ final class PeerProbe implements AutoCloseable {
 
   /** Before the first entry, members with different lists could each elect a leader. */
   private @Nullable Answer findBootstrapConflict() {
-    return RaftPosition.INITIAL.isLogBehind(configuration.position())
+    return configuration.position().hasEntries()
         ? null
         : listAnswers().stream()
             .filter(answer -> !answer.members().keySet().equals(getMembers().keySet()))
@@ -194,9 +268,15 @@ final class PeerProbe implements AutoCloseable {
             .orElse(null);
   }
 
+  /** A disk of another generation may reach the witness without having its entries. */
   private long countConfirmations(List<Answer> answers) {
     Long token = witness.getOwnToken();
-    return answers.stream().filter(answer -> token.equals(answer.tokens().get(self))).count();
+    Map<NodeId, Long> generations = listGenerations();
+    Long own = generations.get(self);
+    return answers.stream()
+        .filter(answer -> token.equals(answer.tokens().get(self)))
+        .filter(answer -> own == null || own.equals(generations.getOrDefault(answer.sender(), own)))
+        .count();
   }
 
   private boolean isMember() {
@@ -215,7 +295,10 @@ final class PeerProbe implements AutoCloseable {
   }
 
   private List<Answer> listAnswers() {
-    return peers.stream().flatMap(peer -> Stream.ofNullable(peer.answer)).toList();
+    return peers.stream()
+        .filter(Peer::isMember)
+        .flatMap(peer -> Stream.ofNullable(peer.answer))
+        .toList();
   }
 
   private Stream<String> listClusterIds() {
@@ -224,7 +307,7 @@ final class PeerProbe implements AutoCloseable {
         listAnswers().stream().flatMap(answer -> Stream.ofNullable(answer.clusterId())));
   }
 
-  /** Another member, with its latest answer on the present connection. */
+  /** Another member or a contact, with its latest answer on the present connection. */
   private final class Peer implements Receiver<ProbeMessage> {
     final NodeId node;
     final Address address;
@@ -235,6 +318,10 @@ final class PeerProbe implements AutoCloseable {
     Peer(NodeId node, Address address) {
       this.node = node;
       this.address = address;
+    }
+
+    boolean isMember() {
+      return getMembers().containsKey(node);
     }
 
     void sendQuery() {

@@ -1,12 +1,14 @@
 package dev.ebb.coordinator.consensus;
 
+import dev.ebb.api.compat.Revision;
+import dev.ebb.api.compat.Since;
 import dev.ebb.cluster.Address;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.io.Protocol;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** How a coordinator that has just started learns the Raft positions of the others. */
+/** How a coordinator learns the Raft positions and the tokens of the others. */
 sealed interface ProbeMessage {
   Protocol<ProbeMessage> PROTOCOL = new Protocol<>("raft-survey", 2, ProbeMessage.class);
 
@@ -22,6 +24,7 @@ sealed interface ProbeMessage {
    * @param members the members as of {@code position}
    * @param isVoter whether the sender has finished its own probe
    * @param isLeader whether the sender leads in the term of {@code position}
+   * @param generation that of the sender's log, or null below feature level 5
    */
   record Answer(
       NodeId sender,
@@ -30,6 +33,7 @@ sealed interface ProbeMessage {
       Map<NodeId, Address> members,
       Map<NodeId, Long> tokens,
       boolean isVoter,
-      boolean isLeader)
+      boolean isLeader,
+      @Since(Revision.V5) @Nullable Long generation)
       implements ProbeMessage {}
 }

@@ -65,12 +65,7 @@ final class RaftDirectory {
       if (config.coordinators().getAddresses().size() == 1) {
         throw corruption;
       }
-      Path target = Path.of(directory + ".corrupt");
-      LOG.warn("Moving {} to {}, and catching up: {}", directory, target, corruption.toString());
-      if (Files.exists(target)) {
-        FileOperations.deleteRecursively(target);
-      }
-      Files.move(directory, target);
+      renameDirectory(directory, ".corrupt", corruption.toString());
       return;
     }
     if (metadataFile != null && readTerm(metadataFile) < lastEntryTerm) {
@@ -79,6 +74,16 @@ final class RaftDirectory {
       FileOperations.writeAtomically(metadataFile, "term=" + lastEntryTerm + "\nvotedFor=\n");
       LOG.warn("Replaced the damaged {}, with term {}", metadataFile, lastEntryTerm);
     }
+  }
+
+  /** Appends {@code suffix} to the name of {@code directory}, so that Ratis starts empty. */
+  static void renameDirectory(Path directory, String suffix, String reason) throws IOException {
+    Path target = Path.of(directory + suffix);
+    LOG.warn("Moving {} to {}, and catching up: {}", directory, target, reason);
+    if (Files.exists(target)) {
+      FileOperations.deleteRecursively(target);
+    }
+    Files.move(directory, target);
   }
 
   /**

@@ -19,6 +19,10 @@ record RaftPosition(long term, long lastEntryTerm, long lastEntryIndex) {
     return getLastEntry().compareTo(other.getLastEntry()) < 0;
   }
 
+  boolean hasEntries() {
+    return INITIAL.isLogBehind(this);
+  }
+
   /** Returns the higher term with the more current log. */
   RaftPosition mergeWith(RaftPosition other) {
     return new RaftPosition(

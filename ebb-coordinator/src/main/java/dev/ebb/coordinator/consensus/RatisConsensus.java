@@ -10,6 +10,7 @@ import dev.ebb.cluster.system.StallDetector;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -56,12 +57,16 @@ public final class RatisConsensus implements Consensus {
   private volatile boolean isClosed;
   private Leadership leadership = Leadership.UNKNOWN;
   private @Nullable PeerProbe probe;
+  private @Nullable PeerMonitor monitor;
   private @Nullable Cancellable probeListener;
   private @Nullable EarlyElection earlyElection;
   private Map<NodeId, Address> publishedMembers = Map.of();
 
   /** Null unless Ratis has failed, and has not started again yet. */
   private @Nullable String failure;
+
+  /** Why the next start of Ratis must discard the log, if it must. */
+  private volatile @Nullable String discardReason;
 
   /** The replica's state before any entry, to which a restart without a snapshot returns. */
   private byte[] initialSnapshot = {};
@@ -99,7 +104,7 @@ public final class RatisConsensus implements Consensus {
       return config.coordinators().getAddresses();
     }
     RaftPosition floorPosition = running.floor.getPosition();
-    return floorPosition != null && running.readPosition().isLogBehind(floorPosition)
+    return floorPosition == null || running.readPosition().isLogBehind(floorPosition)
         ? new TreeMap<>(probe.getMembers())
         : running.readMembers();
   }
@@ -107,6 +112,9 @@ public final class RatisConsensus implements Consensus {
   @Override
   public Optional<String> describeWait() {
     RatisServer running = server;
+    if (discardReason != null) {
+      return Optional.of(config.self() + " discards its Raft log: " + discardReason);
+    }
     if (failure != null) {
       return Optional.of(config.self() + " cannot write its Raft log: " + failure);
     }
@@ -263,8 +271,18 @@ public final class RatisConsensus implements Consensus {
   }
 
   private RatisServer startServer(Replica replica) throws IOException {
+    String reason = discardReason;
+    if (reason != null) {
+      RaftDirectory.renameDirectory(config.directory(), ".replaced", reason);
+      discardReason = null;
+    }
     var stateMachine =
-        new RatisStateMachine(loop, replica, witness, () -> loop.execute(this::publishRole));
+        new RatisStateMachine(
+            loop,
+            replica,
+            witness,
+            new GenerationFile(config.directory()),
+            () -> loop.execute(this::publishRole));
     return new RatisServer(config, network.getAddress(), stateMachine, witness, this::createRpc);
   }
 
@@ -294,15 +312,66 @@ public final class RatisConsensus implements Consensus {
                 answerQuery(connection, running, running.readPosition());
               }
             });
-    var stored = new PeerProbe.Configuration(running.readPosition(), running.readMembers());
+    var stored =
+        new PeerProbe.Configuration(
+            running.readPosition(), running.readMembers(), running.getGeneration());
     probe =
         new PeerProbe(
-            loop, network, config.self(), stored, witness, identity, running.floor::setPosition);
+            loop,
+            network,
+            config.self(),
+            stored,
+            config.coordinators()::getAddresses,
+            witness,
+            identity,
+            floor -> finishProbe(running, floor));
+    monitor =
+        new PeerMonitor(
+            loop,
+            network,
+            config.self(),
+            witness,
+            this::getMembers,
+            answers -> checkGeneration(running, answers));
+  }
+
+  private void finishProbe(RatisServer running, RaftPosition floor) {
+    PeerProbe.Configuration probed = Objects.requireNonNull(probe).getConfiguration();
+    Set<NodeId> members = probed.members().keySet();
+    if (members.size() > 1 && running.readMembers().keySet().equals(Set.of(config.self()))) {
+      // A sole member elects itself without a message, which the floor could have refused.
+      discardLog(running, "it is from before the coordinators became " + members);
+    } else {
+      running.setFloor(floor, probed);
+      loop.execute(this::publishRole);
+    }
+  }
+
+  private void checkGeneration(RatisServer running, List<ProbeMessage.Answer> answers) {
+    if (running.readPosition().hasEntries()) {
+      new ReplacedLog(
+              identity.getClusterId(),
+              running.getGeneration(),
+              running.floor.getPosition() != null,
+              getMembers().size())
+          .findEvidence(answers)
+          .ifPresent(
+              answer ->
+                  discardLog(running, answer.sender() + " has a later generation of the metadata"));
+    }
+  }
+
+  private void discardLog(RatisServer running, String reason) {
+    discardReason = reason;
+    restartServer(running, reason);
+    witness.invalidate();
   }
 
   private void stopProbe() {
-    if (probe != null && probeListener != null) {
+    if (probe != null && monitor != null && probeListener != null) {
       probe.close();
+      monitor.close();
+      monitor = null;
       probeListener.cancel();
     }
   }
@@ -337,7 +406,8 @@ public final class RatisConsensus implements Consensus {
             getMembers(),
             witness.getTokens(),
             floorPosition != null,
-            leadership.isLocal() && leadership.term() == position.term()));
+            leadership.isLocal() && leadership.term() == position.term(),
+            running.getGeneration()));
   }
 
   private RaftClientReply requireSuccess(RaftClientReply reply) {
@@ -419,7 +489,7 @@ public final class RatisConsensus implements Consensus {
         new Leadership(
             leader == null ? null : RatisConfig.toNodeId(leader),
             info.getCurrentTerm(),
-            info.isLeaderReady()));
+            info.isLeaderReady() && running.floor.getPosition() != null));
   }
 
   private void publishMembers() {
@@ -427,6 +497,9 @@ public final class RatisConsensus implements Consensus {
     if (!members.equals(publishedMembers)) {
       publishedMembers = members;
       Objects.requireNonNull(replica).onMembersChanged();
+      if (monitor != null) {
+        monitor.queryPeers();
+      }
     }
   }
 

@@ -52,6 +52,8 @@ final class RatisServer {
   private final LocalWitness witness;
   private final ClientId clientId = ClientId.randomId();
   private final AtomicLong nextCallId = new AtomicLong();
+  private volatile boolean wasProbedAlone;
+  private long floorGeneration = GenerationFile.NO_CLUSTER;
 
   /** Starts Ratis from its files, and blocks for that. It takes part once its floor is set. */
   RatisServer(
@@ -65,6 +67,7 @@ final class RatisServer {
     this.stateMachine = stateMachine;
     this.witness = witness;
     RaftDirectory.quarantineIfCorrupt(config);
+    stateMachine.generationFile.loadGeneration();
     try {
       FileOperations.createPrivateDirectory(config.directory());
     } catch (IOException e) {
@@ -78,7 +81,8 @@ final class RatisServer {
             .setGroup(config.createGroup(address))
             .setProperties(config.createProperties())
             .setParameters(
-                GuardedTransport.createParameters(floor, this::recordPosition, rpcFactory))
+                GuardedTransport.createParameters(
+                    floor, this::checkReceiver, this::recordPosition, rpcFactory))
             .setStateMachine(stateMachine)
             .setOption(RaftStorage.StartupOption.RECOVER)
             .build();
@@ -176,6 +180,30 @@ final class RatisServer {
       raft.close();
     } catch (IOException e) {
       throw new UncheckedIOException("cannot close the Raft log in " + config.directory(), e);
+    }
+  }
+
+  /** Ends the probe, in which {@code probed} was the most current log's configuration. */
+  void setFloor(RaftPosition position, PeerProbe.Configuration probed) {
+    wasProbedAlone = probed.members().keySet().equals(Set.of(config.self()));
+    if (!readPosition().hasEntries()) {
+      floorGeneration = probed.generation();
+    }
+    floor.setPosition(position);
+  }
+
+  /** A log that was empty has the generation of its floor, also before it has caught up. */
+  long getGeneration() {
+    return Math.max(floorGeneration, stateMachine.generationFile.getGeneration());
+  }
+
+  /** A sole member elects itself, so its log may contradict that of a group which has grown. */
+  private void checkReceiver() throws IOException {
+    if (wasProbedAlone && readMembers().size() == 1) {
+      throw new IOException(
+          config.self()
+              + " takes itself for the only coordinator; if it is not, start it with the present"
+              + " --coordinators and an empty --data");
     }
   }
 

@@ -39,6 +39,8 @@ import org.jspecify.annotations.Nullable;
  * takes for applied is applied.
  */
 final class RatisStateMachine extends BaseStateMachine {
+  final GenerationFile generationFile;
+
   private final EventLoop loop;
   private final Consensus.Replica replica;
   private final LocalWitness witness;
@@ -49,9 +51,15 @@ final class RatisStateMachine extends BaseStateMachine {
   private volatile @Nullable SnapshotInfo latestSnapshot;
   private volatile @Nullable Throwable logFailure;
   private volatile @Nullable IOException snapshotFailure;
+  private volatile long appliedGeneration;
 
   RatisStateMachine(
-      EventLoop loop, Consensus.Replica replica, LocalWitness witness, Runnable onRoleChanged) {
+      EventLoop loop,
+      Consensus.Replica replica,
+      LocalWitness witness,
+      GenerationFile generationFile,
+      Runnable onRoleChanged) {
+    this.generationFile = generationFile;
     this.loop = loop;
     this.replica = replica;
     this.witness = witness;
@@ -125,6 +133,13 @@ final class RatisStateMachine extends BaseStateMachine {
     witness.recordPosition(new RaftPosition(logEntry.getTerm(), TermIndex.valueOf(logEntry)));
     byte[] entry = logEntry.getStateMachineLogEntry().getLogData().toByteArray();
     Optional<byte[]> result = callOnLoop(() -> replica.apply(entry));
+    try {
+      generationFile.recordGeneration(appliedGeneration);
+    } catch (IOException failure) {
+      notifyLogFailed(failure, logEntry);
+      detach();
+      return CompletableFuture.failedFuture(failure);
+    }
     updateLastAppliedTermIndex(logEntry.getTerm(), logEntry.getIndex());
     return CompletableFuture.completedFuture(
         result.map(bytes -> Message.valueOf(ByteString.copyFrom(bytes))).orElse(Message.EMPTY));
@@ -204,6 +219,7 @@ final class RatisStateMachine extends BaseStateMachine {
       latestSnapshot = latest;
       snapshotFailure = null;
     }
+    generationFile.recordGeneration(appliedGeneration);
     getLifeCycle().transition(LifeCycle.State.RUNNING);
   }
 
@@ -214,7 +230,9 @@ final class RatisStateMachine extends BaseStateMachine {
       loop.execute(
           () -> {
             if (!detached.isDone()) {
-              result.complete(call.get());
+              byte[] bytes = call.get();
+              appliedGeneration = replica.getGeneration();
+              result.complete(bytes);
             }
           });
       CompletableFuture.anyOf(result, detached).join();

@@ -115,6 +115,13 @@ public final class HistoryVerifier implements AutoCloseable {
         && (hasWitnessInStore || 2 * unrestartedCoordinators.size() > coordinators.size());
   }
 
+  /** Returns whether the leader cannot serve because its store is unreachable or foreign. */
+  public boolean lacksStore() {
+    return !mayServe()
+        && (!isStoreVerified
+            || (stored != null && state.getDeployment() != null && !isOwnStore(stored)));
+  }
+
   public boolean isUploadOverdue() {
     return mayServe() && loop.getNanoTime() - storeChangeNanos > UPLOAD_TIMEOUT.toNanos();
   }
@@ -316,6 +323,10 @@ public final class HistoryVerifier implements AutoCloseable {
               + " history; a majority of them has returned with old or empty disks. If no"
               + " current disk is left, run 'ebb recover'")
           .formatted(witness, position.version());
+    }
+    if (state.getDeployment() != null) {
+      return "%s belongs to cluster %s, but the coordinators to cluster %s; check the leader's --store"
+          .formatted(witness, position.clusterId(), state.getClusterId());
     }
     return ("%s belongs to cluster %s, of which the coordinators have no metadata; either they have"
             + " lost their disks, which 'ebb recover' repairs, or this is another cluster,"

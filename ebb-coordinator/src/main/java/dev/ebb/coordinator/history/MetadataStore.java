@@ -53,8 +53,15 @@ public record MetadataStore(ObjectStore objectStore) {
         .isPresent();
   }
 
+  /** Returns nothing if the store has no metadata, as while its file system is not mounted. */
+  public Optional<String> findClusterId() throws IOException {
+    return objectStore.isInitialized()
+        ? readLatest().map(latest -> latest.content().position().clusterId())
+        : Optional.empty();
+  }
+
   public boolean hasCluster() throws IOException {
-    return objectStore.isInitialized() && readLatest().isPresent();
+    return findClusterId().isPresent();
   }
 
   Optional<Stored> readLatest() throws IOException {

@@ -18,24 +18,23 @@ import java.util.function.Supplier;
 public final class StandbyPoolProvisioner implements Provisioner {
   private final EventLoop loop;
   private final Duration activationDelay;
-
-  private final int coordinatorCount;
+  private final Supplier<Set<NodeId>> coordinators;
 
   /**
    * Creates a pool that waits for {@code activationDelay}, to model the start of a machine. It
-   * offers no node until {@code coordinatorCount} coordinators have joined: at a cluster's first
-   * start they join after the standbys, and may be workers too.
+   * offers no node until all present {@code coordinators} have joined: at a cluster's first start
+   * they join after the standbys, and may be workers too.
    */
-  public StandbyPoolProvisioner(EventLoop loop, Duration activationDelay, int coordinatorCount) {
-    this.coordinatorCount = coordinatorCount;
+  public StandbyPoolProvisioner(
+      EventLoop loop, Duration activationDelay, Supplier<Set<NodeId>> coordinators) {
+    this.coordinators = coordinators;
     this.loop = loop;
     this.activationDelay = activationDelay;
   }
 
   @Override
   public Optional<NodeId> selectNode(Set<NodeId> excludedNodes, Collection<Member> members) {
-    if (members.stream().filter(member -> member.descriptor().isCoordinator()).count()
-        < coordinatorCount) {
+    if (!members.stream().map(Member::getNodeId).toList().containsAll(coordinators.get())) {
       return Optional.empty();
     }
     return members.stream()

@@ -19,7 +19,7 @@ class LeaderWatchTest {
   void reportsAnExitButNeitherAResetNorAPause() {
     var answer =
         new ProbeMessage.Answer(
-            new NodeId(1), null, RaftPosition.INITIAL, Map.of(), Map.of(), true, true);
+            new NodeId(1), null, RaftPosition.INITIAL, Map.of(), Map.of(), true, true, 1L);
     leader
         .getNetwork()
         .listen(

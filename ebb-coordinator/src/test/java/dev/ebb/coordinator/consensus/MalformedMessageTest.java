@@ -39,7 +39,8 @@ class MalformedMessageTest {
           Map.of(new NodeId(1), new Address("host", 1)),
           Map.of(new NodeId(1), 7L),
           true,
-          false);
+          false,
+          1L);
 
   private final Fuzzer fuzzer = new Fuzzer();
 

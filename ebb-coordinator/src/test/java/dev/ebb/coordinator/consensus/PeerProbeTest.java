@@ -134,13 +134,15 @@ class PeerProbeTest {
     }
     Machine self = simulation.addMachine("node0");
     addresses.put(SELF, self.getNetwork().getAddress());
-    var stored = new PeerProbe.Configuration(new RaftPosition(2, 2, 10), new TreeMap<>(addresses));
+    var stored =
+        new PeerProbe.Configuration(new RaftPosition(2, 2, 10), new TreeMap<>(addresses), 1);
     var witness = new LocalWitness(SELF, witnessContent, _ -> {}, simulation.getRandom());
     return new PeerProbe(
         self.getLoop(),
         self.getNetwork(),
         SELF,
         stored,
+        Map::of,
         witness,
         new TestIdentity(clusterId),
         floors::add);
@@ -162,7 +164,14 @@ class PeerProbeTest {
                     tokensByPeer.containsKey(id) ? Map.of(SELF, tokensByPeer.get(id)) : Map.of();
                 connection.send(
                     new Answer(
-                        new NodeId(id), clusterId, position, addresses, tokens, isVoter, isLeader));
+                        new NodeId(id),
+                        clusterId,
+                        position,
+                        addresses,
+                        tokens,
+                        isVoter,
+                        isLeader,
+                        1L));
               }
             });
   }

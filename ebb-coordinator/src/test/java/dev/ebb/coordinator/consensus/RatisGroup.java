@@ -13,7 +13,9 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +28,9 @@ import org.awaitility.core.ConditionFactory;
 
 /** Three real Ratis members on loopback, which replicate a counter. */
 final class RatisGroup implements AutoCloseable {
+  /** The number that stands for a recovery: it may follow any lower one. */
+  static final int RECOVERED_COUNT = 1000;
+
   private static final int SNAPSHOT_INTERVAL_ENTRIES = 16;
   private static final String HOST = "127.0.0.1";
 
@@ -119,12 +124,42 @@ final class RatisGroup implements AutoCloseable {
   /** Commits the numbers up to {@code count}, retrying like a coordinator after a failure. */
   void commitThrough(long count, int entryBytes) {
     for (long number = waitForLeader().count + 1; number <= count; number++) {
-      byte[] entry = ByteBuffer.allocate(entryBytes).putLong(number).array();
-      byte[] result =
-          createWait()
-              .ignoreExceptions()
-              .until(() -> waitForLeader().consensus.propose(entry).get(), Objects::nonNull);
-      assertThat(ByteBuffer.wrap(result).getLong()).isEqualTo(number);
+      commitNumber(number, entryBytes);
+    }
+  }
+
+  void commitNumber(long number, int entryBytes) {
+    byte[] entry = ByteBuffer.allocate(entryBytes).putLong(number).array();
+    byte[] result =
+        createWait()
+            .ignoreExceptions()
+            .until(() -> waitForLeader().consensus.propose(entry).get(), Objects::nonNull);
+    assertThat(ByteBuffer.wrap(result).getLong()).isEqualTo(number);
+  }
+
+  /** Waits until each running peer's witness file has the token of every other. */
+  void waitForTokens() {
+    for (NodeId node : peers.keySet()) {
+      var file = new WitnessFile(createConfig(node, addresses));
+      createWait().until(() -> file.loadContent().tokens().keySet().containsAll(peers.keySet()));
+    }
+  }
+
+  private RatisConfig createConfig(NodeId node, Map<NodeId, Address> coordinators) {
+    return new RatisConfig(
+        node,
+        new CoordinatorList(coordinators),
+        getDirectory(node),
+        getMemoryDirectory(node),
+        SNAPSHOT_INTERVAL_ENTRIES);
+  }
+
+  static void copyFiles(Path source, Path target) throws IOException {
+    try (var files = Files.walk(source)) {
+      for (Path file : files.toList()) {
+        Files.copy(
+            file, target.resolve(source.relativize(file)), StandardCopyOption.REPLACE_EXISTING);
+      }
     }
   }
 
@@ -150,13 +185,8 @@ final class RatisGroup implements AutoCloseable {
           new RatisConsensus(
               loop,
               new NettyNetwork(loop, addresses.get(node), HOST, NodeCredentials.NONE),
-              new RatisConfig(
-                  node,
-                  new CoordinatorList(coordinators),
-                  getDirectory(node),
-                  getMemoryDirectory(node),
-                  SNAPSHOT_INTERVAL_ENTRIES),
-              new TestIdentity(null));
+              createConfig(node, coordinators),
+              new TestIdentity("cluster"));
     }
 
     Optional<String> describeWait() {
@@ -165,10 +195,16 @@ final class RatisGroup implements AutoCloseable {
 
     @Override
     public byte[] apply(byte[] entry) {
-      if (ByteBuffer.wrap(entry).getLong() == count + 1) {
-        count++;
+      long number = ByteBuffer.wrap(entry).getLong();
+      if (number == count + 1 || (number == RECOVERED_COUNT && number > count)) {
+        count = number;
       }
       return createSnapshot();
+    }
+
+    @Override
+    public long getGeneration() {
+      return count == 0 ? 0 : 1 + count / RECOVERED_COUNT;
     }
 
     @Override

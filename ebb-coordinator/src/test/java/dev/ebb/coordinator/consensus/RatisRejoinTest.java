@@ -1,13 +1,12 @@
 package dev.ebb.coordinator.consensus;
 
+import static dev.ebb.coordinator.consensus.RatisGroup.copyFiles;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ebb.cluster.NodeId;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
 import org.apache.ratis.util.FileUtils;
@@ -155,17 +154,51 @@ class RatisRejoinTest {
                     .endsWith("no answer from [" + absent + "]"));
   }
 
+  @Test
+  void discardsALogFromBeforeARecovery() throws IOException {
+    NodeId restored = replaceAllDisks();
+    group.commitNumber(RatisGroup.RECOVERED_COUNT, 8);
+    group.waitForAllPeers(RatisGroup.RECOVERED_COUNT);
+
+    group.stopPeer(restored);
+    restoreBackup(restored);
+    group.startPeer(restored);
+
+    group.waitForAllPeers(RatisGroup.RECOVERED_COUNT);
+    group.stopPeer(group.waitForLeader().node);
+    group.commitThrough(RatisGroup.RECOVERED_COUNT + 1, 8);
+    group.waitForAllPeers(RatisGroup.RECOVERED_COUNT + 1);
+  }
+
+  @Test
+  void keepsALogThatReturnsBeforeARecovery() throws IOException {
+    NodeId restored = replaceAllDisks();
+    // Its term and index are those of the lost entry 1, and it leaves the count at 0.
+    assertThat(group.waitForLeader().consensus.propose(new byte[Long.BYTES]).join()).isNotNull();
+
+    group.stopPeer(restored);
+    restoreBackup(restored);
+    group.startPeer(restored);
+
+    group.waitForAllPeers(4);
+  }
+
+  /** Returns the member whose earlier disk, with four entries of two terms, is in the backup. */
+  private NodeId replaceAllDisks() throws IOException {
+    group.stopPeer(group.waitForLeader().node);
+    group.commitThrough(4, 8);
+    NodeId leader = group.waitForLeader().node;
+    group.stopPeers();
+    copyFiles(group.getDirectory(leader), backupDirectory);
+    for (NodeId node : group.addresses.keySet()) {
+      FileUtils.deleteFully(group.getDirectory(node));
+    }
+    group.startStoppedPeers();
+    return leader;
+  }
+
   private void restoreBackup(NodeId node) throws IOException {
     FileUtils.deleteFully(group.getDirectory(node));
     copyFiles(backupDirectory, group.getDirectory(node));
-  }
-
-  private static void copyFiles(Path source, Path target) throws IOException {
-    try (var files = Files.walk(source)) {
-      for (Path file : files.toList()) {
-        Files.copy(
-            file, target.resolve(source.relativize(file)), StandardCopyOption.REPLACE_EXISTING);
-      }
-    }
   }
 }

@@ -33,6 +33,7 @@ import dev.ebb.worker.warmup.WarmUpRunner;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -212,7 +213,7 @@ public final class SimulatedNode {
             loop,
             machine.getNetwork(),
             cluster.getSimulation().getObjectStore(),
-            new StandbyPoolProvisioner(loop, Duration.ofMillis(200), /* coordinatorCount= */ 0));
+            new StandbyPoolProvisioner(loop, Duration.ofMillis(200), /* coordinators= */ Set::of));
     loop.whenSucceeded(
         Coordinator.start(
             environment,
