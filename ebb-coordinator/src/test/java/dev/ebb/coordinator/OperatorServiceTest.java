@@ -36,7 +36,8 @@ class OperatorServiceTest {
             false,
             null,
             /* maxFeatureLevel= */ 4,
-            /* networkIdentity= */ "");
+            /* networkIdentity= */ "",
+            /* processNonce= */ 0);
     state.apply(new Command.Join(descriptor, 0, false));
     state.apply(new Command.SetStatus(absent, Member.Status.FENCED));
     Set<NodeId> coordinators = Set.of(absent.node());

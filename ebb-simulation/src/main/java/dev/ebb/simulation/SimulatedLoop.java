@@ -9,6 +9,7 @@ import java.util.Queue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 
 /** An event loop whose actions are events of the {@link Scheduler}. */
@@ -101,6 +102,12 @@ final class SimulatedLoop implements EventLoop {
   @Override
   public long getBusyNanos() {
     return busyNanos;
+  }
+
+  /** A blocked loop computes. */
+  @Override
+  public LongSupplier getCpuTimeSampler() {
+    return () -> isBlocked ? scheduler.getNowNanos() : 0;
   }
 
   void setPaused(boolean newValue) {

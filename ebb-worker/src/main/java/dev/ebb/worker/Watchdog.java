@@ -23,13 +23,15 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Watches a worker's loop from another loop. While one call of user code blocks the worker, it
  * keeps the leader from fencing it. At the record timeout it reports the call and abandons it. If
  * that fails it ends the process, since a JVM cannot stop a thread. A {@link Speculation} is
- * abandoned long before that.
+ * abandoned long before that. A loop that is slow outside user code also stays a member, as long as
+ * it uses CPU time.
  *
  * <p>It measures time in its own checks, so a pause of the whole process does not count.
  */
@@ -48,6 +50,12 @@ final class Watchdog implements AutoCloseable {
   /** For a loop that is blocked outside the tasks, and so has long been fenced. */
   private static final Duration LOOP_TIMEOUT = Duration.ofMinutes(1);
 
+  /** A shorter gap between ticks endangers no heartbeat, and a session costs the leader a view. */
+  private static final Duration MIN_BUSY_TIME = Duration.ofMillis(750);
+
+  /** A loop that computes outside the tasks for longer is taken to be stuck. */
+  private static final Duration MAX_BUSY_TIME = Duration.ofSeconds(10);
+
   /** On a fuller heap, collections silence the node, and any thread may get the error. */
   private static final double MAX_HEAP_USAGE = 0.8;
 
@@ -65,6 +73,7 @@ final class Watchdog implements AutoCloseable {
   private final PipelineVersions versions;
   private final CompletableFuture<Boolean> closed = new CompletableFuture<>();
   private final AtomicLong tickCount = new AtomicLong();
+  private final LongSupplier cpuTimeSampler;
   private final Cancellable checks;
   private volatile @Nullable Candidate candidate;
   private volatile boolean hasCallFailed;
@@ -72,6 +81,8 @@ final class Watchdog implements AutoCloseable {
   private @Nullable Progress progress;
   private double initialHeapUsage;
   private Duration blockedTime = Duration.ZERO;
+  private Duration timeSinceTick = Duration.ZERO;
+  private long cpuNanos;
   private @Nullable WatchdogSession session;
 
   Watchdog(
@@ -86,6 +97,7 @@ final class Watchdog implements AutoCloseable {
     recordTimeout = environment.recordTimeout();
     worker = control.getSelf().getIncarnation();
     candidate = control.getCandidate();
+    cpuTimeSampler = environment.loop().getCpuTimeSampler();
     checks = new AlignedTimer(loop, CHECK_INTERVAL, this::checkProgress);
   }
 
@@ -125,6 +137,7 @@ final class Watchdog implements AutoCloseable {
     blockedTime =
         !hasTicked && current.equals(progress) ? blockedTime.plus(CHECK_INTERVAL) : Duration.ZERO;
     progress = current;
+    timeSinceTick = hasTicked ? Duration.ZERO : timeSinceTick.plus(CHECK_INTERVAL);
     Candidate next = candidate;
     if (hasTicked) {
       initialHeapUsage = loop.getHeapUsage();
@@ -138,6 +151,21 @@ final class Watchdog implements AutoCloseable {
     } else if (blockedTime.compareTo(LOOP_TIMEOUT) > 0) {
       throw new IllegalStateException(
           "the worker's loop has been blocked for " + LOOP_TIMEOUT.toSeconds() + " s");
+    } else {
+      checkBusyLoop();
+    }
+  }
+
+  /** A loop that waits, as for a disk that hangs, uses no CPU time, and is left to be fenced. */
+  private void checkBusyLoop() {
+    long previousCpuNanos = cpuNanos;
+    cpuNanos = cpuTimeSampler.getAsLong();
+    if (cpuNanos > previousCpuNanos
+        && timeSinceTick.compareTo(MIN_BUSY_TIME) >= 0
+        && blockedTime.compareTo(MAX_BUSY_TIME) < 0) {
+      openSession()
+          .reportBlockingCall(
+              "its loop has been busy for %d s".formatted(Math.max(1, timeSinceTick.toSeconds())));
     }
   }
 

@@ -140,6 +140,19 @@ class GrayFailureTest {
   }
 
   @Test
+  void restartEndsAQuarantineAlthoughTheProcessIdRepeats() {
+    startCluster(6);
+    faults.flapNode(getNode(4), Duration.ofMillis(1500), FOREVER);
+    cluster.waitUntil("it is fenced", () -> !listFencedNodes().isEmpty());
+    faults.repairAll();
+
+    getNode(4).stop(Machine::kill);
+    getNode(4).start();
+
+    assertThat(cluster.tryWaitUntil(() -> listFencedNodes().isEmpty(), MAX_DELAY)).isTrue();
+  }
+
+  @Test
   void liftsAQuarantineWhenTheClusterNeedsTheWorker() {
     startCluster(new ClusterConfig(1, true, 3, 6, true, 1 << 20));
     faults.flapNode(getNode(3), Duration.ofMillis(1500), FOREVER);
@@ -257,6 +270,14 @@ class GrayFailureTest {
                 .getLoop()
                 .schedulePeriodically(
                     Duration.ofMillis(20), () -> machine.blockLoop(Duration.ofMillis(1600))));
+  }
+
+  @Test
+  void keepsAWorkerWhoseLoopComputesOutsideItsTasks() {
+    startCluster(6);
+    Machine machine = getNode(4).getMachine();
+
+    verifyTolerance(() -> machine.getLoop().execute(() -> machine.blockLoop(MAX_DELAY)));
   }
 
   @Test

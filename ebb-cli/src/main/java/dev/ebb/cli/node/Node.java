@@ -38,6 +38,7 @@ import org.slf4j.LoggerFactory;
 /** A node's memberships in the cluster, one incarnation after another. */
 final class Node {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+  private static final long PROCESS_NONCE = new SecureRandom().nextLong();
 
   private final NodeOptions options;
   private final EventLoop replicaLoop;
@@ -238,6 +239,7 @@ final class Node {
         options.isPreemptible,
         options.parent == null ? null : options.parent.coordinator(),
         Revision.LATEST.getNumber(),
-        options.readNetworkIdentity());
+        options.readNetworkIdentity(),
+        PROCESS_NONCE);
   }
 }

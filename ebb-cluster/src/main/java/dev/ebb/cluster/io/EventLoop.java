@@ -8,6 +8,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -81,6 +82,13 @@ public interface EventLoop extends Executor {
   /** Returns a function, for any thread, that gives the calling thread's stack at that time. */
   default Supplier<StackTraceElement[]> getStackSampler() {
     return () -> new StackTraceElement[0];
+  }
+
+  /**
+   * Returns a function, for any thread, that gives the calling thread's CPU time in nanoseconds.
+   */
+  default LongSupplier getCpuTimeSampler() {
+    return () -> 0;
   }
 
   /**

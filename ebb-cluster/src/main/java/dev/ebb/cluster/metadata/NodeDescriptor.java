@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param maxFeatureLevel the highest that the node's release supports
  * @param parent null unless the node's coordinator has a process of its own
  * @param networkIdentity changes with the node's host name or IP addresses; empty if unknown
+ * @param processNonce random for each process, since ids repeat in a container; 0 if unknown
  */
 public record NodeDescriptor(
     Incarnation incarnation,
@@ -31,7 +32,8 @@ public record NodeDescriptor(
     @Since(Revision.V4) boolean isPreemptible,
     @Since(Revision.V4) @Nullable CoordinatorProcess parent,
     @Since(Revision.V4) int maxFeatureLevel,
-    @Since(Revision.V5) String networkIdentity) {
+    @Since(Revision.V5) String networkIdentity,
+    @Since(Revision.V5) long processNonce) {
   /** Describes a node that is one process. */
   public NodeDescriptor(
       Incarnation incarnation,
@@ -57,7 +59,8 @@ public record NodeDescriptor(
         isPreemptible,
         null,
         Revision.LATEST.getNumber(),
-        /* networkIdentity= */ "");
+        /* networkIdentity= */ "",
+        /* processNonce= */ 0);
   }
 
   /** Returns the address of {@code --internal-port}, at which a coordinator listens. */
@@ -75,6 +78,12 @@ public record NodeDescriptor(
     return !networkIdentity.isEmpty()
         && !previous.networkIdentity.isEmpty()
         && !networkIdentity.equals(previous.networkIdentity);
+  }
+
+  /** Returns false if the node is known to have restarted between the two descriptors. */
+  public boolean isSameProcess(NodeDescriptor other) {
+    return processId == other.processId
+        && (processNonce == other.processNonce || processNonce == 0 || other.processNonce == 0);
   }
 
   public boolean isWorker() {

@@ -7,6 +7,7 @@ import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.socket.ServerSocketChannel;
 import io.netty.channel.socket.SocketChannel;
+import java.lang.management.ManagementFactory;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -24,6 +25,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -183,6 +185,12 @@ public final class NettyEventLoop implements GuardedLoop, AutoCloseable {
   @Override
   public Supplier<StackTraceElement[]> getStackSampler() {
     return Thread.currentThread()::getStackTrace;
+  }
+
+  @Override
+  public LongSupplier getCpuTimeSampler() {
+    long threadId = Thread.currentThread().threadId();
+    return () -> ManagementFactory.getThreadMXBean().getThreadCpuTime(threadId);
   }
 
   @Override

@@ -90,7 +90,7 @@ public final class Quarantine {
   /** Runs {@code join} when the node's quarantine is over. A restart of its process ends that. */
   public void whenAdmitted(NodeDescriptor node, Runnable join) {
     Entry entry = entries.get(node.incarnation().node());
-    if (entry != null && defersJoins(entry) && entry.node.processId() == node.processId()) {
+    if (entry != null && defersJoins(entry) && entry.node.isSameProcess(node)) {
       entry.deferredJoin = join;
     } else {
       join.run();

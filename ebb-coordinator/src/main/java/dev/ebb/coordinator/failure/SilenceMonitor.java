@@ -6,6 +6,7 @@ import dev.ebb.cluster.control.EchoProbe;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.Network;
 import dev.ebb.cluster.metadata.Member;
+import dev.ebb.cluster.metadata.NodeDescriptor;
 import dev.ebb.coordinator.state.Membership;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -59,14 +60,14 @@ public final class SilenceMonitor {
 
   /** What is known of one process, across its incarnations. */
   private final class Contact {
-    final long processId;
+    final NodeDescriptor process;
     final long warmUpEndMs = clockMs == 0 ? 0 : clockMs + WARM_UP_DURATION_MS;
     final Deque<Long> pauseTimesMs = new ArrayDeque<>();
     long lastMs = clockMs;
     @Nullable Silence silence;
 
-    Contact(long processId) {
-      this.processId = processId;
+    Contact(NodeDescriptor process) {
+      this.process = process;
     }
 
     void endSilence() {
@@ -169,11 +170,11 @@ public final class SilenceMonitor {
   }
 
   private Contact getContact(Member member) {
-    long processId = member.descriptor().processId();
+    NodeDescriptor process = member.descriptor();
     return contacts.compute(
         member.getNodeId(),
         (_, known) ->
-            known != null && known.processId == processId ? known : new Contact(processId));
+            known != null && known.process.isSameProcess(process) ? known : new Contact(process));
   }
 
   private long getNextProbeMs(Member member) {

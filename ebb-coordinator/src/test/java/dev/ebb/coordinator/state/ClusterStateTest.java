@@ -359,7 +359,8 @@ class ClusterStateTest {
             false,
             null,
             maxFeatureLevel,
-            /* networkIdentity= */ "");
+            /* networkIdentity= */ "",
+            /* processNonce= */ 0);
     assertAccepted(new Join(descriptor, 0, false));
   }
 

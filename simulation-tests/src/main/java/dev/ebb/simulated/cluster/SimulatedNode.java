@@ -305,13 +305,14 @@ public final class SimulatedNode {
         address,
         isWorker ? address : null,
         getZone(),
-        processId,
+        /* processId= */ 1, // As in a container.
         "",
         isWorker ? cluster.getConfig().cacheBytes() : 0,
         1L << 40,
         /* isPreemptible= */ false,
         /* parent= */ null,
         Revision.LATEST.getNumber(),
-        /* networkIdentity= */ Integer.toString(moveCount));
+        /* networkIdentity= */ Integer.toString(moveCount),
+        /* processNonce= */ processId);
   }
 }
