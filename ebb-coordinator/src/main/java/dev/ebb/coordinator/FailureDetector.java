@@ -121,7 +121,8 @@ final class FailureDetector implements AutoCloseable {
     this.problems = new NodeProblems(loop, membership);
     this.handover = handover;
     this.quarantine = new Quarantine(loop, membership, fencer::fenceNode, this::isAlive);
-    this.partitions = new PartitionResolver(loop, quarantine, this::probeOtherLinks);
+    this.partitions =
+        new PartitionResolver(loop, quarantine, fencer::getFailureRecency, this::probeOtherLinks);
     this.silences = new SilenceMonitor(loop, network, membership, quarantine);
     this.clients = new ClientReachability(state, quarantine);
     for (Member member : membership.getMembers()) {

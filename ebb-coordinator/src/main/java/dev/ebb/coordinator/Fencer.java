@@ -14,10 +14,11 @@ import org.slf4j.LoggerFactory;
 final class Fencer {
   private static final Logger LOG = LoggerFactory.getLogger(Fencer.class);
 
-  private record Decision(Incarnation incarnation, String reason) {}
+  private record Decision(Incarnation incarnation, String reason, long number) {}
 
   private final Proposer proposer;
   private final Map<NodeId, Decision> latestDecisions = new HashMap<>();
+  private long decisionCount;
 
   Fencer(Proposer proposer) {
     this.proposer = proposer;
@@ -25,8 +26,14 @@ final class Fencer {
 
   void fenceNode(Incarnation incarnation, String reason) {
     LOG.warn("Fencing {}: {}", incarnation, reason);
-    latestDecisions.put(incarnation.node(), new Decision(incarnation, reason));
+    latestDecisions.put(incarnation.node(), new Decision(incarnation, reason, ++decisionCount));
     proposer.propose(new Command.SetStatus(incarnation, Member.Status.FENCED));
+  }
+
+  /** Returns a number that is higher the later {@code node} has failed, or 0 if it has not. */
+  long getFailureRecency(NodeId node) {
+    Decision decision = latestDecisions.get(node);
+    return decision == null ? 0 : decision.number;
   }
 
   Optional<String> findReason(Incarnation incarnation) {

@@ -68,6 +68,18 @@ class GrayFailureTest {
     verifyRepair();
   }
 
+  @Test
+  void evictsTheEndOfABrokenLinkThatHasFailedBefore() {
+    startCluster(6);
+    faults.pauseNode(getNode(4), MAX_DELAY);
+    simulation.runFor(Duration.ofSeconds(20));
+
+    faults.partitionNode(getNode(4), List.of(getNode(5)), FOREVER);
+    simulation.runFor(MAX_DELAY);
+
+    assertThat(listFencedNodes()).containsExactly(getNode(4));
+  }
+
   @ParameterizedTest
   @EnumSource(names = {"LARGE_OUTBOUND", "LARGE_INBOUND"})
   void evictsAWorkerThatLosesAllLargePackets(LinkFault fault) {

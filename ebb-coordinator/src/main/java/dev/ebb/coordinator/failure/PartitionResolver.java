@@ -16,10 +16,12 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 
 /**
  * Ends a partition between nodes that all reach the leader, by evicting those with the most broken
- * links until none is left.
+ * links until none is left. Among equals it evicts the one that has failed last, since a network
+ * can heal link by link.
  */
 public final class PartitionResolver {
   /** Leaves time for the probe that follows an outage of 2 s. */
@@ -36,15 +38,20 @@ public final class PartitionResolver {
 
   private final EventLoop loop;
   private final Quarantine quarantine;
+  private final ToLongFunction<NodeId> failureRecency;
   private final Consumer<List<Incarnation>> onSingleLink;
   private final Map<Link, Outage> outages = new LinkedHashMap<>();
   private final Set<Link> announcedLinks = new HashSet<>();
 
   /** {@code onSingleLink} gets the ends of a broken link once, if neither has another one. */
   public PartitionResolver(
-      EventLoop loop, Quarantine quarantine, Consumer<List<Incarnation>> onSingleLink) {
+      EventLoop loop,
+      Quarantine quarantine,
+      ToLongFunction<NodeId> failureRecency,
+      Consumer<List<Incarnation>> onSingleLink) {
     this.onSingleLink = onSingleLink;
     this.loop = loop;
+    this.failureRecency = failureRecency;
     this.quarantine = quarantine;
   }
 
@@ -121,7 +128,12 @@ public final class PartitionResolver {
     return peersByNode.entrySet().stream()
         .filter(entry -> entry.getValue().size() == maxPeerCount)
         .map(Map.Entry::getKey)
-        .sorted(Comparator.comparing(Incarnation::node).reversed())
+        .sorted(
+            Comparator.comparing(
+                    Incarnation::node,
+                    Comparator.comparingLong(failureRecency)
+                        .thenComparing(Comparator.naturalOrder()))
+                .reversed())
         .filter(quarantine::canSpare)
         .findFirst();
   }
