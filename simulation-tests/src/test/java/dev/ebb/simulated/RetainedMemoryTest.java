@@ -21,10 +21,14 @@ import dev.ebb.simulation.Simulation;
 import dev.ebb.worker.topic.ProduceResult;
 import dev.ebb.worker.topic.ProducerBatch;
 import dev.ebb.worker.topic.TopicService;
+import dev.ebb.worker.topic.StateResult;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -109,6 +113,37 @@ class RetainedMemoryTest {
 
     ReachableHeap heap = measureLargestWorker();
     assertThat(heap.getTotalBytes()).as(heap.toString()).isLessThan(20 << 20);
+  }
+
+  @Test
+  void boundsResultsOfConcurrentStateQueries() {
+    int queryCount = 200;
+    startCluster((text, context) -> context.getState(VALUE).set(text));
+    produceRecord(/* key= */ 0, /* paddingBytes= */ 0);
+    simulation.runFor(Duration.ofSeconds(1));
+    long initialBytes = measureLargestWorker().getTotalBytes();
+    var answerTimes = new ArrayList<Duration>();
+    Consumer<StateResult> recordAnswer =
+        result -> {
+          if (result instanceof StateResult.Found) {
+            answerTimes.add(simulation.getElapsedTime());
+          }
+        };
+
+    for (SimulatedNode node : cluster.listNodes(SimulatedNode::isWorker)) {
+      node.callWorker(
+          worker -> {
+            for (int count = 0; count < queryCount; count++) {
+              worker.getStateReader().readState("work", "0", recordAnswer);
+            }
+          });
+    }
+    cluster.waitUntil("all queries are answered", () -> answerTimes.size() == queryCount);
+
+    // The results that one log entry confirms have been in memory together.
+    assertThat(Collections.frequency(answerTimes, answerTimes.getFirst()) * LARGE_TEXT.length())
+        .isLessThan(20 << 20);
+    assertThat(measureLargestWorker().getTotalBytes() - initialBytes).isLessThan(2 << 20);
   }
 
   @Test

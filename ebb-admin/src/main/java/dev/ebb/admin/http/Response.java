@@ -36,7 +36,7 @@ public record Response(int statusCode, Map<String, String> headers, Body body) {
     }
   }
 
-  private record StreamedJsonBody(Object value, Runnable onEnd) implements Body {
+  private record StreamedJsonBody(Object value) implements Body {
     @Override
     public OptionalLong getLength() {
       return OptionalLong.empty();
@@ -55,9 +55,22 @@ public record Response(int statusCode, Map<String, String> headers, Body body) {
       }
       writer.append('\n').flush();
     }
+  }
+
+  private record ObservedBody(Body content, Runnable onEnd) implements Body {
+    @Override
+    public OptionalLong getLength() {
+      return content.getLength();
+    }
+
+    @Override
+    public void writeTo(OutputStream output) throws IOException {
+      content.writeTo(output);
+    }
 
     @Override
     public void close() {
+      content.close();
       onEnd.run();
     }
   }
@@ -77,7 +90,7 @@ public record Response(int statusCode, Map<String, String> headers, Body body) {
     return new Response(
         HttpURLConnection.HTTP_OK,
         Map.of("Content-Type", Json.CONTENT_TYPE),
-        new StreamedJsonBody(value, onEnd));
+        new StreamedJsonBody(value)).withEndAction(onEnd);
   }
 
   /** Returns status 200 with {@code value} as JSON. */
@@ -93,6 +106,11 @@ public record Response(int statusCode, Map<String, String> headers, Body body) {
     var extendedHeaders = new HashMap<>(headers);
     extendedHeaders.put(name, value);
     return new Response(statusCode, extendedHeaders, body);
+  }
+
+  /** {@code onEnd} runs once the response is sent, or has failed. */
+  public Response withEndAction(Runnable onEnd) {
+    return new Response(statusCode, headers, new ObservedBody(body, onEnd));
   }
 
   private static String formatJson(Object value) {

@@ -14,6 +14,7 @@ import dev.ebb.cluster.security.Right;
 import dev.ebb.coordinator.OperatorRequest;
 import dev.ebb.gateway.rpc.RpcException;
 import dev.ebb.gateway.rpc.RpcMessage;
+import dev.ebb.gateway.rpc.StateBudget;
 import dev.ebb.gateway.rpc.TopicClient;
 import dev.ebb.worker.forwarding.ForwarderServer;
 import java.io.IOException;
@@ -80,6 +81,7 @@ public final class TopicRoutes {
 
   private final TopicClient client;
   private final Function<OperatorRequest, Response> leader;
+  private final StateBudget stateBudget = new StateBudget();
 
   private TopicRoutes(TopicClient client, Function<OperatorRequest, Response> leader) {
     this.client = client;
@@ -199,8 +201,12 @@ public final class TopicRoutes {
 
   private Response readState(Request request) {
     var query = new QueryParameters(request, Set.of("stage", "key"));
-    String json = client.readState(query.getRequired("stage"), query.getRequired("key"));
-    return Response.create(HttpURLConnection.HTTP_OK, Json.CONTENT_TYPE, json + "\n");
+    return createStateResponse(
+        memory -> {
+          String json =
+              client.readState(query.getRequired("stage"), query.getRequired("key"), memory);
+          return Response.create(HttpURLConnection.HTTP_OK, Json.CONTENT_TYPE, json + "\n");
+        });
   }
 
   private Response readStates(Request request) throws IOException {
@@ -211,7 +217,21 @@ public final class TopicRoutes {
           "keys must be a list of at most " + MAX_KEY_COUNT + " strings or numbers");
     }
     List<String> keys = listed.stream().map(Objects::requireNonNull).distinct().toList();
-    List<String> states = client.readStates(stage, keys);
+    return createStateResponse(memory -> formatStates(keys, client.readStates(stage, keys, memory)));
+  }
+
+  /** The states count until the client has received them. */
+  private Response createStateResponse(Function<StateBudget.Reservation, Response> read) {
+    StateBudget.Reservation memory = stateBudget.createReservation();
+    try {
+      return read.apply(memory).withEndAction(memory::release);
+    } catch (RuntimeException e) {
+      memory.release();
+      throw e;
+    }
+  }
+
+  private static Response formatStates(List<String> keys, List<String> states) {
     ObjectNode statesByKey = Json.MAPPER.createObjectNode();
     for (int index = 0; index < keys.size(); index++) {
       statesByKey.putRawValue(keys.get(index), new RawValue(states.get(index)));

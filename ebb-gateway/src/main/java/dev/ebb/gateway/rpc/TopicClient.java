@@ -21,14 +21,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,7 +37,6 @@ import org.jspecify.annotations.Nullable;
 public final class TopicClient {
   static final Duration RETRY_TIMEOUT = Duration.ofSeconds(2);
 
-  private static final int MAX_STATE_CHARS = 16 << 20;
   private static final Duration RETRY_DELAY = Duration.ofMillis(25);
   private static final Duration MAX_LAYOUT_AGE = Duration.ofMillis(500);
   private static final Duration MAX_FALLBACK_AGE = Duration.ofSeconds(10);
@@ -139,40 +137,44 @@ public final class TopicClient {
   }
 
   /** Returns the states of {@code key} in a keyed stage, as a JSON object. */
-  public String readState(String stage, String key) {
-    return ((RpcMessage.State) callAnyWorker(new RpcMessage.ReadState(stage, key))).json();
+  public String readState(String stage, String key, StateBudget.Reservation memory) {
+    Body answer = callAnyWorker(new RpcMessage.ReadState(stage, key));
+    return memory.addState(((RpcMessage.State) answer).json());
   }
 
   /** Like {@link #readState} for each of {@code keys}, at once. They are no common snapshot. */
-  public List<String> readStates(String stage, List<String> keys) {
+  public List<String> readStates(String stage, List<String> keys, StateBudget.Reservation memory) {
     Address worker = chooseWorker();
-    var remainingChars = new AtomicLong(MAX_STATE_CHARS);
-    UnaryOperator<Body> limitSize =
-        answer ->
-            answer instanceof RpcMessage.State(String json)
-                    && remainingChars.addAndGet(-json.length()) < 0
-                ? new RpcMessage.Invalid(
-                    "the states exceed " + MAX_STATE_CHARS + " characters; ask for fewer keys")
-                : answer;
     List<CompletableFuture<Body>> answers =
         keys.stream()
             .map(
                 key ->
                     sendWithRedirect(worker, new RpcMessage.ReadState(stage, key))
-                        .thenApply(limitSize))
+                        .whenComplete(
+                            (answer, _) -> {
+                              if (answer instanceof RpcMessage.State(String json)) {
+                                memory.addState(json);
+                              }
+                            }))
             .toList();
     var states = new ArrayList<String>();
     for (int index = 0; index < keys.size(); index++) {
-      Body answer = answers.get(index).join();
-      if (answer instanceof RpcMessage.Redirect || answer instanceof RpcMessage.Unavailable) {
-        answer = limitSize.apply(new RpcMessage.State(readState(stage, keys.get(index))));
-      }
-      if (answer instanceof RpcMessage.Invalid(String reason)) {
-        throw new RpcException(Kind.INVALID, reason);
-      }
-      states.add(((RpcMessage.State) answer).json());
+      states.add(
+          switch (awaitAnswer(answers.get(index))) {
+            case RpcMessage.State(String json) -> json;
+            case RpcMessage.Invalid(String reason) -> throw new RpcException(Kind.INVALID, reason);
+            default -> readState(stage, keys.get(index), memory);
+          });
     }
     return states;
+  }
+
+  private static Body awaitAnswer(CompletableFuture<Body> answer) {
+    try {
+      return answer.join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RpcException refusal ? refusal : e;
+    }
   }
 
   /** Returns the state of each of {@code ids} in a partition of the dead-letter topic. */

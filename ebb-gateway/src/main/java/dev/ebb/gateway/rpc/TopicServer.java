@@ -68,7 +68,7 @@ public final class TopicServer implements Receiver<RpcMessage> {
   @Override
   public void onMessage(Connection<RpcMessage> connection, RpcMessage message) {
     Consumer<Body> respond = answer -> connection.send(new RpcMessage(message.requestId(), answer));
-    if (service.isIsolated() || connection.getQueuedBytes() > MAX_BYTES_IN_FLIGHT) {
+    if (service.isIsolated() || isCongested(connection)) {
       connection.close();
       return;
     }
@@ -97,13 +97,20 @@ public final class TopicServer implements Receiver<RpcMessage> {
               (topic, callback) -> service.findOffset(topic, partition, timestampMs, callback));
       case RpcMessage.Configure request -> configureTopic(request.change(), respond);
       case RpcMessage.ReadState(String stage, String key) ->
-          stateReader.readState(stage, key, result -> respond.accept(toBody(result)));
+          stateReader.readState(
+              stage,
+              key,
+              result -> respond.accept(isCongested(connection) ? UNAVAILABLE : toBody(result)));
       case RpcMessage.ReadDeadLetterStates request -> readDeadLetterStates(request, respond);
       case RpcMessage.DescribeCluster() -> describeCluster(respond);
       case RpcMessage.RunCutStep(long cutId, CutService.Step step) ->
           respond.accept(new RpcMessage.CutProgress(cutService.runStep(cutId, step)));
       default -> connection.close();
     }
+  }
+
+  private static boolean isCongested(Connection<RpcMessage> connection) {
+    return connection.getQueuedBytes() > MAX_BYTES_IN_FLIGHT;
   }
 
   private Body describeTopics(Function<String, @Nullable TopicSettings> settingsByTopic) {

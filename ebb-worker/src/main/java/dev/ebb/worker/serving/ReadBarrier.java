@@ -78,9 +78,9 @@ public final class ReadBarrier implements AutoCloseable {
   /**
    * Like {@link #confirmRead}, for state, which may be behind the log or ahead of it. It calls
    * {@code read} once the logged inputs are processed, and {@code callback} once the processed ones
-   * are durable.
+   * are durable. It repeats a {@code read} that returns null.
    */
-  <T> void readState(Task task, Supplier<T> read, Consumer<Optional<T>> callback) {
+  <T> void readState(Task task, Supplier<@Nullable T> read, Consumer<Optional<T>> callback) {
     new StateRead<>(task, task.getLoggedEndBlockNumber(), read, callback).poll();
   }
 
@@ -88,7 +88,7 @@ public final class ReadBarrier implements AutoCloseable {
    * Like {@link #readState}, for state that changes before its input is acknowledged. It awaits no
    * backlog, so a halted task can serve it.
    */
-  <T> void readAcknowledgedState(Task task, Supplier<T> read, Consumer<Optional<T>> callback) {
+  <T> void readAcknowledgedState(Task task, Supplier<@Nullable T> read, Consumer<Optional<T>> callback) {
     new StateRead<>(task, task.getReleasedEndBlockNumber(), read, callback).poll();
   }
 
@@ -110,12 +110,12 @@ public final class ReadBarrier implements AutoCloseable {
 
   private final class StateRead<T> {
     private final Task task;
-    private final Supplier<T> read;
+    private final Supplier<@Nullable T> read;
     private final Consumer<Optional<T>> callback;
     private final long endBlockNumber;
     private final long deadlineNanos = loop.getNanoTime() + TIMEOUT.toNanos();
 
-    StateRead(Task task, long endBlockNumber, Supplier<T> read, Consumer<Optional<T>> callback) {
+    StateRead(Task task, long endBlockNumber, Supplier<@Nullable T> read, Consumer<Optional<T>> callback) {
       this.task = task;
       this.read = read;
       this.callback = callback;

@@ -18,13 +18,18 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Turns the current key's states into values, lists and maps of a bounded size. */
-record StateFormatter(StageState state) {
+/**
+ * Turns the current key's states into values, lists and maps of a bounded size.
+ *
+ * @param onElementRead receives the encoded size of each value, list element and map entry
+ */
+record StateFormatter(StageState state, IntConsumer onElementRead) {
   /** A larger map or list would hold up the worker's loop, so only its size is read. */
   private static final int MAX_ELEMENT_COUNT = 10_000;
 
@@ -91,7 +96,7 @@ record StateFormatter(StageState state) {
     return switch (descriptor) {
       case ValueState.Descriptor<?> value ->
           Optional.of(
-              createCandidate("value", value.name(), value.codec(), () -> state.findValue(value)));
+              createCandidate("value", value.name(), value.codec(), () -> readValue(value)));
       case ListState.Descriptor<?> list ->
           Optional.of(createCandidate("list", list.name(), list.codec(), () -> readList(list)));
       case MapState.Descriptor<?, ?> map ->
@@ -131,6 +136,14 @@ record StateFormatter(StageState state) {
         kind, name, current.isPresent(), current.equals(Optional.of(codec.getSchema())), reader);
   }
 
+  private <V> @Nullable V readValue(ValueState.Descriptor<V> descriptor) {
+    V value = state.findValue(descriptor);
+    if (value != null) {
+      onElementRead.accept(descriptor.codec().toByteArray(value).length);
+    }
+    return value;
+  }
+
   private <V> Object readList(ListState.Descriptor<V> descriptor) {
     ListState<V> list = state.getHandle(descriptor);
     int size = list.size();
@@ -141,7 +154,9 @@ record StateFormatter(StageState state) {
     long sizeBytes = 0;
     for (int index = 0; index < size; index++) {
       V element = list.get(index);
-      sizeBytes += descriptor.codec().toByteArray(element).length;
+      int elementBytes = descriptor.codec().toByteArray(element).length;
+      onElementRead.accept(elementBytes);
+      sizeBytes += elementBytes;
       if (sizeBytes > MAX_COLLECTION_BYTES) {
         return Map.of("size", size);
       }
@@ -150,7 +165,7 @@ record StateFormatter(StageState state) {
     return elements;
   }
 
-  private static <M, V> Object readMap(
+  private <M, V> Object readMap(
       IterableMap<M, V> map, Codec<M> keyCodec, Codec<V> valueCodec) {
     if (map.size() > MAX_ELEMENT_COUNT) {
       return Map.of("size", map.size());
@@ -162,8 +177,11 @@ record StateFormatter(StageState state) {
         map.visitKeys(
             key -> {
               V value = map.get(key);
-              sizeBytes[0] += keyCodec.toByteArray(key).length;
-              sizeBytes[0] += value == null ? 0 : valueCodec.toByteArray(value).length;
+              int entryBytes =
+                  keyCodec.toByteArray(key).length
+                      + (value == null ? 0 : valueCodec.toByteArray(value).length);
+              onElementRead.accept(entryBytes);
+              sizeBytes[0] += entryBytes;
               var entry = new LinkedHashMap<String, @Nullable Object>();
               entry.put("key", key);
               entry.put("value", value);

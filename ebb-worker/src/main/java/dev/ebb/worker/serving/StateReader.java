@@ -27,11 +27,21 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Reads one key's state for an operator. */
 public final class StateReader {
   /** A function may create a descriptor late, and a replaced version must be released. */
   private static final Duration DESCRIPTOR_RETENTION = Duration.ofSeconds(1);
+
+  /** A query waits while the results that await the barrier have this size. */
+  private static final long MAX_UNANSWERED_BYTES = 16 << 20;
+
+  /** What a decoded element takes beyond its encoded size. */
+  private static final int HEAP_BYTES_PER_ELEMENT = 128;
+
+  /** A waiting query polls, so further ones are refused, and their clients repeat them. */
+  private static final int MAX_UNANSWERED_COUNT = 4096;
 
   private final EventLoop loop;
   private final PipelineVersions versions;
@@ -40,7 +50,25 @@ public final class StateReader {
   private final IdentityHashMap<Object, StateFormatter.Descriptors> descriptorsByFunction =
       new IdentityHashMap<>();
 
+  private long unansweredBytes;
+  private int unansweredCount;
+
   private record Query(Topology topology, Stage stage, Object key, TaskId task) {}
+
+  /** One query's part of {@link #unansweredBytes}. */
+  private final class Reservation {
+    private long sizeBytes;
+
+    void addElement(int encodedBytes) {
+      sizeBytes += encodedBytes + HEAP_BYTES_PER_ELEMENT;
+      unansweredBytes += encodedBytes + HEAP_BYTES_PER_ELEMENT;
+    }
+
+    void release() {
+      unansweredBytes -= sizeBytes;
+      sizeBytes = 0;
+    }
+  }
 
   public StateReader(
       EventLoop loop, PipelineVersions versions, TaskTable table, ReadBarrier barrier) {
@@ -87,14 +115,20 @@ public final class StateReader {
     }
     Task task = table.getTask(query.task);
     var unavailable = new StateResult.Unavailable(query.task);
-    if (task == null) {
+    if (task == null || unansweredCount >= MAX_UNANSWERED_COUNT) {
       callback.accept(unavailable);
-    } else {
-      barrier.readState(
-          task,
-          () -> readKeyState(query, task),
-          result -> callback.accept(result.orElse(unavailable)));
+      return;
     }
+    var reservation = new Reservation();
+    unansweredCount++;
+    barrier.readState(
+        task,
+        () -> tryReadKeyState(query, task, reservation),
+        result -> {
+          unansweredCount--;
+          reservation.release();
+          callback.accept(result.orElse(unavailable));
+        });
   }
 
   /**
@@ -123,10 +157,15 @@ public final class StateReader {
     return new Query(topology, stage, key, new TaskId(chain, shard));
   }
 
-  private StateResult readKeyState(Query query, Task task) {
+  /** Returns null while the results of other queries take the memory. */
+  private @Nullable StateResult tryReadKeyState(Query query, Task task, Reservation reservation) {
+    if (unansweredBytes >= MAX_UNANSWERED_BYTES) {
+      return null;
+    }
     try {
-      return query.topology.callInForm(() -> readStates(query, task));
+      return query.topology.callInForm(() -> readStates(query, task, reservation));
     } catch (StateUnavailableException e) {
+      reservation.release();
       throw e;
     } catch (Throwable e) {
       return describeFailure(query.stage, e);
@@ -142,7 +181,7 @@ public final class StateReader {
         "cannot read the state of stage '" + stage.name() + "': " + UserCode.copyFailure(failure));
   }
 
-  private StateResult readStates(Query query, Task task) {
+  private StateResult readStates(Query query, Task task, Reservation reservation) {
     Stage stage = query.stage;
     KeyType<Object> keyType = Objects.requireNonNull(stage.keyType());
     // Reading a state that was never written must create no table.
@@ -159,7 +198,7 @@ public final class StateReader {
     expiry.loadState();
     expiry.advanceTime(loop.getWallTimeMs()); // An idle task's own time lags.
     var state = new StageState(taskState, stage.name(), keys, expiry);
-    return new StateResult.Found(new StateFormatter(state).readStates(getDescriptors(stage)));
+    return new StateResult.Found(new StateFormatter(state, reservation::addElement).readStates(getDescriptors(stage)));
   }
 
   private StateFormatter.Descriptors getDescriptors(Stage stage) {
