@@ -37,11 +37,26 @@ class InputErrorsIT {
   }
 
   @Test
+  void refusesMoreShardsThanTheWorkersCanRun() throws Exception {
+    Path jar = ebb.writePipelineJar(CountingPipeline.class);
+
+    assertThat(startRefusedCluster(jar, "--shards=1000000", "--max-workers=1000"))
+        .contains("--shards must be at most 20000, but is 1000000");
+    assertThat(startRefusedCluster(jar, "--shards=10000", "--workers=2"))
+        .contains("a worker runs at most 6500", "instead of 2");
+  }
+
+  @Test
   void namesTheEncodingOfAConfigurationFile() throws Exception {
     Files.writeString(
         directory.resolve("ebb.yaml"), "zone: Zürich\n", Charset.forName("windows-1252"));
 
     assertThat(ebb.runEbb(2, "node", "--config=ebb.yaml")).contains("ebb.yaml", "UTF-8");
+  }
+
+  private String startRefusedCluster(Path jar, String shards, String workers) throws Exception {
+    return ebb.runEbb(
+        2, "local", "--data=data", "--pipeline=counting", "--jar=" + jar, shards, workers);
   }
 
   private String produceInvalidFile(String content) throws Exception {

@@ -88,9 +88,10 @@ public record Response(int statusCode, Map<String, String> headers, Body body) {
    */
   public static Response createStreamedJson(Object value, Runnable onEnd) {
     return new Response(
-        HttpURLConnection.HTTP_OK,
-        Map.of("Content-Type", Json.CONTENT_TYPE),
-        new StreamedJsonBody(value)).withEndAction(onEnd);
+            HttpURLConnection.HTTP_OK,
+            Map.of("Content-Type", Json.CONTENT_TYPE),
+            new StreamedJsonBody(value))
+        .withEndAction(onEnd);
   }
 
   /** Returns status 200 with {@code value} as JSON. */

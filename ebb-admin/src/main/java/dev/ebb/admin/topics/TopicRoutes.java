@@ -217,7 +217,8 @@ public final class TopicRoutes {
           "keys must be a list of at most " + MAX_KEY_COUNT + " strings or numbers");
     }
     List<String> keys = listed.stream().map(Objects::requireNonNull).distinct().toList();
-    return createStateResponse(memory -> formatStates(keys, client.readStates(stage, keys, memory)));
+    return createStateResponse(
+        memory -> formatStates(keys, client.readStates(stage, keys, memory)));
   }
 
   /** The states count until the client has received them. */

@@ -2,11 +2,11 @@ package dev.ebb.cli.backup;
 
 import dev.ebb.backup.Restore;
 import dev.ebb.backup.Transfers;
+import dev.ebb.cli.options.ShardLimits;
 import dev.ebb.cli.options.StoreOptions;
 import dev.ebb.cluster.io.ObjectStore;
 import dev.ebb.cluster.metadata.ClusterDescription;
 import dev.ebb.cluster.metadata.Deployment;
-import dev.ebb.cluster.system.ConfigurationException;
 import dev.ebb.deploy.JarLoader;
 import dev.ebb.gateway.batch.KafkaBatchDecoder;
 import java.io.IOException;
@@ -53,8 +53,8 @@ public final class RestoreCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    if (shardCount != null && shardCount < 1) {
-      throw new ConfigurationException("--shards must be at least 1, but is " + shardCount);
+    if (shardCount != null) {
+      ShardLimits.checkShardCount(shardCount);
     }
     ClusterDescription source = transferOptions.runJob(this::restoreBackup);
     System.out.printf(

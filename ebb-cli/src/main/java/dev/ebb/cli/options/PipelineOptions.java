@@ -102,17 +102,22 @@ public final class PipelineOptions {
   }
 
   private PipelineSource.Draft draftFirstVersion(int maxWorkers, boolean isNew) throws IOException {
-    if (shardCount != null && shardCount < 1) {
-      throw new ConfigurationException("--shards must be at least 1, but is " + shardCount);
-    }
     int count = shardCount != null ? shardCount : ShardCounts.chooseShardCount(maxWorkers);
+    if (isNew || count < 1) {
+      ShardLimits.checkShardCount(count);
+    }
     if (partitionCount != null && (partitionCount < 1 || partitionCount > count)) {
       throw new ConfigurationException(
           "--partitions must be from 1 to --shards, " + count + ", but is " + partitionCount);
     }
     ShardCounts counts =
         partitionCount != null ? new ShardCounts(count, partitionCount) : ShardCounts.of(count);
-    return code.createDraft(!isChainingDisabled, source -> source.draftFirstVersion(counts, isNew));
+    PipelineSource.Draft draft =
+        code.createDraft(!isChainingDisabled, source -> source.draftFirstVersion(counts, isNew));
+    if (isNew) {
+      ShardLimits.checkTaskCount(draft.deployment().listTasks().size(), maxWorkers);
+    }
+    return draft;
   }
 
   private static void checkEqual(String subject, Object stored, Object given) {

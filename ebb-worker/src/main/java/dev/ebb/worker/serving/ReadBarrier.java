@@ -88,7 +88,8 @@ public final class ReadBarrier implements AutoCloseable {
    * Like {@link #readState}, for state that changes before its input is acknowledged. It awaits no
    * backlog, so a halted task can serve it.
    */
-  <T> void readAcknowledgedState(Task task, Supplier<@Nullable T> read, Consumer<Optional<T>> callback) {
+  <T> void readAcknowledgedState(
+      Task task, Supplier<@Nullable T> read, Consumer<Optional<T>> callback) {
     new StateRead<>(task, task.getReleasedEndBlockNumber(), read, callback).poll();
   }
 
@@ -115,7 +116,11 @@ public final class ReadBarrier implements AutoCloseable {
     private final long endBlockNumber;
     private final long deadlineNanos = loop.getNanoTime() + TIMEOUT.toNanos();
 
-    StateRead(Task task, long endBlockNumber, Supplier<@Nullable T> read, Consumer<Optional<T>> callback) {
+    StateRead(
+        Task task,
+        long endBlockNumber,
+        Supplier<@Nullable T> read,
+        Consumer<Optional<T>> callback) {
       this.task = task;
       this.read = read;
       this.callback = callback;

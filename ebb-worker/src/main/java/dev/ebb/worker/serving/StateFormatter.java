@@ -165,8 +165,7 @@ record StateFormatter(StageState state, IntConsumer onElementRead) {
     return elements;
   }
 
-  private <M, V> Object readMap(
-      IterableMap<M, V> map, Codec<M> keyCodec, Codec<V> valueCodec) {
+  private <M, V> Object readMap(IterableMap<M, V> map, Codec<M> keyCodec, Codec<V> valueCodec) {
     if (map.size() > MAX_ELEMENT_COUNT) {
       return Map.of("size", map.size());
     }

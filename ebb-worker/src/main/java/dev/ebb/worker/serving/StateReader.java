@@ -198,7 +198,8 @@ public final class StateReader {
     expiry.loadState();
     expiry.advanceTime(loop.getWallTimeMs()); // An idle task's own time lags.
     var state = new StageState(taskState, stage.name(), keys, expiry);
-    return new StateResult.Found(new StateFormatter(state, reservation::addElement).readStates(getDescriptors(stage)));
+    return new StateResult.Found(
+        new StateFormatter(state, reservation::addElement).readStates(getDescriptors(stage)));
   }
 
   private StateFormatter.Descriptors getDescriptors(Stage stage) {
