@@ -2,6 +2,7 @@ package dev.ebb.simulation;
 
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 
 /** The virtual clock, the pending events, and the seeded source of every random choice. */
 final class Scheduler {
@@ -18,6 +19,8 @@ final class Scheduler {
   /** Reading the clock takes time, so that a loop that runs for a time slice ends. */
   private static final long DEFAULT_CLOCK_READ_NANOS = 1_000;
 
+  private static final CompletableFuture<?> NO_BLOCKER = CompletableFuture.completedFuture(true);
+
   private final PriorityQueue<Event> events = new PriorityQueue<>();
   private final SplittableRandom random;
   private long nowNanos;
@@ -25,6 +28,7 @@ final class Scheduler {
   private long clockReadNanos = DEFAULT_CLOCK_READ_NANOS;
   private long traceHash;
   private String runningHost = "";
+  private CompletableFuture<?> workBlocker = NO_BLOCKER;
 
   Scheduler(long seed) {
     random = new SplittableRandom(seed);
@@ -60,6 +64,18 @@ final class Scheduler {
 
   void setRunningHost(String host) {
     runningHost = host;
+  }
+
+  /** Withholds the outcome of the offloaded work that is running until {@code blocker} is done. */
+  void blockWork(CompletableFuture<?> blocker) {
+    workBlocker = blocker;
+  }
+
+  /** Returns and clears the argument of {@link #blockWork}, or else returns a completed future. */
+  CompletableFuture<?> takeWorkBlocker() {
+    CompletableFuture<?> blocker = workBlocker;
+    workBlocker = NO_BLOCKER;
+    return blocker;
   }
 
   /** Moves the clock forward within the running event, and returns the new time. */

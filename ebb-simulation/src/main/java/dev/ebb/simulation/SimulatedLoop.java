@@ -86,7 +86,12 @@ final class SimulatedLoop implements EventLoop {
     // Two separate delays, so that a crash can come between the effect and its completion.
     executeAfter(
         scheduler.drawDelay(minDelayNanos) + scheduler.drawUpTo(machine.getMaxIoDelayNanos()),
-        () -> executeAfter(scheduler.drawDelay(minDelayNanos), runWork(work, future)));
+        () -> {
+          long delayNanos = scheduler.drawDelay(minDelayNanos);
+          var _ = scheduler.takeWorkBlocker(); // A call on a loop may have left one.
+          Runnable completion = runWork(work, future);
+          var _ = scheduler.takeWorkBlocker().thenRun(() -> executeAfter(delayNanos, completion));
+        });
     return future;
   }
 

@@ -25,6 +25,8 @@ public final class SimulatedObjectStore implements ObjectStore {
   private boolean isAvailable = true;
   private boolean isFailingConditionalWrites;
   private final List<String> writtenNames = new ArrayList<>();
+  private @Nullable CompletableFuture<Boolean> hangEnd;
+  private int hangingCallCount;
   private long readBytes;
   private int stalledReadCount;
   private boolean losesResponses;
@@ -45,6 +47,20 @@ public final class SimulatedObjectStore implements ObjectStore {
   /** While {@code newValue} is false, every call throws {@link IOException}. */
   public void setAvailable(boolean newValue) {
     isAvailable = newValue;
+  }
+
+  /** While {@code isHanging} is true, offloaded calls do not return. They throw afterwards. */
+  public void setHanging(boolean isHanging) {
+    if (hangEnd != null) {
+      hangEnd.complete(true);
+    }
+    hangEnd = isHanging ? new CompletableFuture<>() : null;
+    hangingCallCount = 0;
+  }
+
+  /** Returns the number of calls that hang. Each would occupy a thread or a connection. */
+  public int getHangingCallCount() {
+    return hangingCallCount;
   }
 
   /** While {@code newValue} is true, every change takes effect and then throws. */
@@ -181,6 +197,11 @@ public final class SimulatedObjectStore implements ObjectStore {
   }
 
   private Map<String, byte[]> getObjects() throws IOException {
+    if (hangEnd != null) {
+      hangingCallCount++;
+      scheduler.blockWork(hangEnd);
+      throw new IOException("the call of the object store has timed out");
+    }
     if (!isAvailable) {
       throw new IOException("the object store is unavailable");
     }

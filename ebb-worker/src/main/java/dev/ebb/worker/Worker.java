@@ -59,8 +59,6 @@ import dev.ebb.worker.watermark.WatermarkExchange;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -176,6 +174,7 @@ public final class Worker implements AutoCloseable {
     watchdog = new Watchdog(environment, control, runningTasks, versions);
     callSampler = new CallSampler(environment.systemLoop(), runningTasks);
     startTicksUnlessStandby();
+    updateStatePeers();
     control.addListener(new ControlListener());
     control.getDeployment().listTasks().stream()
         .flatMap(task -> Stream.ofNullable(control.getRoute(task)))
@@ -326,13 +325,15 @@ public final class Worker implements AutoCloseable {
   }
 
   /** A released machine may go silent while its former tasks still read blocks from it. */
-  private void suspectAbsentPeers() {
-    Set<Address> liveAddresses =
+  private void updateStatePeers() {
+    List<Address> liveAddresses =
         control.getMembers().stream()
             .filter(member -> member.status() != Member.Status.FENCED)
+            .filter(member -> !member.getNodeId().equals(control.getSelf().getNodeId()))
+            .filter(member -> member.descriptor().isWorker())
             .map(member -> member.descriptor().address())
-            .collect(Collectors.toSet());
-    services.stateEngine().suspectPeers(address -> !liveAddresses.contains(address));
+            .toList();
+    services.stateEngine().setPeers(liveAddresses);
   }
 
   private void tick() {
@@ -445,7 +446,7 @@ public final class Worker implements AutoCloseable {
         groupCommit.onMembersChanged();
         handoffs.onMembersChanged();
         table.onMembersChanged();
-        suspectAbsentPeers();
+        updateStatePeers();
       }
     }
 

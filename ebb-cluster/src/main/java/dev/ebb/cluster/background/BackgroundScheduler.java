@@ -50,11 +50,14 @@ public final class BackgroundScheduler implements AutoCloseable {
     WARM_UP,
     MERGE,
     /** Only saves later reads, such as a download. */
-    CACHING;
+    CACHING,
 
-    /** Returns whether such work only prepares for tasks that the worker does not have yet. */
+    /** Copies runs to a further disk, in case the object store fails. */
+    REPLICATION;
+
+    /** Returns whether such work only prepares for a move or a failure. */
     private boolean isOptional() {
-      return this == PREFETCH || this == WARM_UP;
+      return this == PREFETCH || this == WARM_UP || this == REPLICATION;
     }
   }
 

@@ -234,6 +234,7 @@ final class CachedStandby implements StandbyStore {
       StoredState base = nextBase != null ? nextBase : history.getBase();
       history.setBase(base, isMarkCovered ? applier.releaseMarkedEntries() : 0);
       runs.replaceRuns(base.runs(), history.listRuns());
+      layers.discardFilesOutsideBase(services.files());
       nextBase = null;
       requestFiles();
       workingSet.refreshEntries();

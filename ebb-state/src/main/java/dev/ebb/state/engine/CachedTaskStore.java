@@ -67,6 +67,7 @@ final class CachedTaskStore implements TaskStore, Flusher.Listener {
   private @Nullable List<RunFile> checkpointFiles;
   private @Nullable StoreFeed feed;
   private @Nullable CachedStandby standby;
+  private long replicationStartNanos;
   private boolean isPreloading;
   private boolean isLoadingWorkingSet;
 
@@ -243,7 +244,7 @@ final class CachedTaskStore implements TaskStore, Flusher.Listener {
     flusher.whenFlushed(
         () -> {
           List<Run> runs = runSet.getRuns();
-          runs.forEach(run -> run.awaitsListing = false);
+          runs.forEach(this::captureRun);
           var state =
               new StoredState(
                   uploader.bundleSmallRuns(runs, bundle), workingSet.bundleParts(bundle));
@@ -258,6 +259,7 @@ final class CachedTaskStore implements TaskStore, Flusher.Listener {
   public void confirmCheckpoint(StoredState state) {
     if (phase != Phase.CLOSED) {
       layers.history().confirmCapture(state);
+      layers.discardFilesOutsideBase(services.files());
     }
   }
 
@@ -342,6 +344,7 @@ final class CachedTaskStore implements TaskStore, Flusher.Listener {
   @Override
   public void activate() {
     changePhase(Phase.INACTIVE, Phase.ACTIVE);
+    delayReplication();
     uploads.activate(flusher.getTotalBytes() - layers.history().sumFlushedBytes());
     preloadState();
     merger.enable();
@@ -419,6 +422,7 @@ final class CachedTaskStore implements TaskStore, Flusher.Listener {
 
   StandbyStore startStandby(boolean awaitsSeed, Encoder knownEntries) {
     changePhase(Phase.INACTIVE, Phase.STANDBY);
+    delayReplication();
     standby = new CachedStandby(services, memory, this, layers, awaitsSeed, knownEntries);
     return standby;
   }
@@ -469,6 +473,13 @@ final class CachedTaskStore implements TaskStore, Flusher.Listener {
 
   List<Run> getRuns() {
     return runSet.getRuns();
+  }
+
+  /** Returns the runs for {@link RunReplicator}, unless the store is inactive or has just moved. */
+  Optional<RunSet> findReplicatedRuns(long nowNanos) {
+    return phase != Phase.INACTIVE && nowNanos - replicationStartNanos >= 0
+        ? Optional.of(runSet)
+        : Optional.empty();
   }
 
   /** Uploads the oldest run that exists only on the local disk, so that it can be evicted. */
@@ -534,6 +545,18 @@ final class CachedTaskStore implements TaskStore, Flusher.Listener {
   private void releaseReads() {
     loader.releaseRetainedValues();
     fetcher.onReadsEnded();
+  }
+
+  private void delayReplication() {
+    replicationStartNanos = services.loop().getNanoTime() + DOWNLOAD_DELAY.toNanos();
+  }
+
+  private void captureRun(Run run) {
+    run.awaitsListing = false;
+    run.isCaptured = true;
+    if (!run.isUploaded) {
+      services.files().renameFile(run.localFile, run.file.name()); // See RunSet.claimRuns.
+    }
   }
 
   private void finishCheckpoint(StoredState state, long flushedBytes) {

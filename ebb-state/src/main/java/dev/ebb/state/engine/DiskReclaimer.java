@@ -9,9 +9,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Frees disk space when it is low. It deletes unused files, then local copies of uploaded runs, and
- * then uploads the other runs so that it can delete them too. It does not wait for checkpoints,
- * because a task cannot take one while it replays, or waits for a flush within a block.
+ * Frees disk space when it is low. It deletes unused files, then local copies of uploaded runs,
+ * those of standbys first, and then uploads the other runs so that it can delete them too. It does
+ * not wait for checkpoints, because a task cannot take one while it replays, or waits for a flush
+ * within a block.
  */
 final class DiskReclaimer {
   private static final Logger LOG = LoggerFactory.getLogger(DiskReclaimer.class);
@@ -46,6 +47,11 @@ final class DiskReclaimer {
     isMeasuring = false;
     boolean isFreeingSpace =
         usableBytes < DiskReserves.UNUSED_FILE_BYTES && services.files().deleteLongestUnusedFiles();
+    if (usableBytes < DiskReserves.STANDBY_COPY_BYTES && !isFreeingSpace) {
+      List<CachedTaskStore> standbys =
+          stores.get().stream().filter(CachedTaskStore::isStandby).toList();
+      isFreeingSpace = evictRuns(standbys, DiskReserves.STANDBY_COPY_BYTES - usableBytes) > 0;
+    }
     long missingBytes = DiskReserves.RECLAIM_BYTES - usableBytes;
     if (missingBytes <= 0) {
       lowTickCount = 0;
@@ -56,15 +62,15 @@ final class DiskReclaimer {
     }
     if (!services.files().deleteUnusedFiles(0)
         && !isFreeingSpace
-        && evictRuns(missingBytes) < missingBytes) {
+        && evictRuns(stores.get(), missingBytes) < missingBytes) {
       stores.get().forEach(CachedTaskStore::releaseFlushHistory);
       stores.get().forEach(CachedTaskStore::uploadRunEarly);
     }
   }
 
   /** Takes the oldest run of each task in turn, and returns the size of the evicted ones. */
-  private long evictRuns(long missingBytes) {
-    var candidates = new ArrayDeque<>(stores.get());
+  private long evictRuns(List<CachedTaskStore> evictedStores, long missingBytes) {
+    var candidates = new ArrayDeque<>(evictedStores);
     long evictedBytes = 0;
     while (evictedBytes < missingBytes && !candidates.isEmpty()) {
       CachedTaskStore store = candidates.remove();

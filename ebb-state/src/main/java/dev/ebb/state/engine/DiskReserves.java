@@ -7,7 +7,13 @@ package dev.ebb.state.engine;
  */
 final class DiskReserves {
   /** Below this, the files of tasks that have left are deleted. */
-  static final long UNUSED_FILE_BYTES = 1 << 30;
+  static final long UNUSED_FILE_BYTES = 1536 << 20;
+
+  /** Below this, {@link RunReplicator} stops. */
+  static final long REPLICATION_BYTES = 1280 << 20;
+
+  /** Below this, the copies that standbys have of uploaded runs are deleted. */
+  static final long STANDBY_COPY_BYTES = 1 << 30;
 
   static final long DOWNLOAD_BYTES = 768 << 20;
 

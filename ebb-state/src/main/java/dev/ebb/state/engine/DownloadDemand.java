@@ -10,7 +10,7 @@ final class DownloadDemand {
   /** By how much a request's CPU time on a small VM exceeds that of a disk read. */
   private static final long REMOTE_READ_NANOS = 250_000;
 
-  private static final long DOWNLOAD_NANOS_PER_BYTE =
+  static final long DOWNLOAD_NANOS_PER_BYTE =
       BackgroundJob.TRANSFER_NANOS_PER_BYTE + RunBuilder.NANOS_PER_BYTE;
 
   private long costNanos;

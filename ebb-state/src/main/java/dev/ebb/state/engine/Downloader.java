@@ -8,6 +8,7 @@ import dev.ebb.state.format.IndexPage;
 import dev.ebb.state.format.RunRange;
 import dev.ebb.state.storage.RemoteReader.Purpose;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -23,7 +24,7 @@ import org.slf4j.LoggerFactory;
  */
 final class Downloader {
   private static final Logger LOG = LoggerFactory.getLogger(Downloader.class);
-  private static final int CHUNK_BYTES = 256 << 10;
+  static final int CHUNK_BYTES = 256 << 10;
   private static final int SYNC_INTERVAL_BYTES = 1 << 20;
   private static final int UNPACED_CHUNK_BYTES = 4_000_000;
   private static final int MAX_CHUNK_COUNT = 4;
@@ -36,6 +37,10 @@ final class Downloader {
   private final Map<RunSet, Runnable> tasks = new LinkedHashMap<>();
 
   private final Set<Run> busyRuns = new HashSet<>();
+
+  /** The busy runs of {@link #tryCopyChunk}, each with its callback. */
+  private final Map<Run, Runnable> replicatedRuns = new HashMap<>();
+
   private boolean isWaiting;
 
   Downloader(StateServices services) {
@@ -69,9 +74,20 @@ final class Downloader {
    * wait for those, and their reads leave no spare CPU time, so this is not paced.
    */
   void downloadUrgently(RunSet runSet, Run run) {
-    if (!run.isLocal() && !run.isReleased && !busyRuns.contains(run) && getBenefitRatio(run) >= 1) {
+    if (isCopyable(run) && getBenefitRatio(run) >= 1) {
       startUrgentChunk(runSet, run);
     }
+  }
+
+  /** Starts to copy the next chunk of {@code run}, unless it is local, released or being copied. */
+  boolean tryCopyChunk(RunSet runSet, Run run, Runnable onEnded) {
+    if (!isCopyable(run)) {
+      return false;
+    }
+    reserveRun(run);
+    replicatedRuns.put(run, onEnded);
+    readChunk(new Chunk(runSet, run, run.localBlockCount, CHUNK_BYTES, false));
+    return true;
   }
 
   void removeTask(RunSet runSet) {
@@ -79,14 +95,17 @@ final class Downloader {
   }
 
   void startDownloads() {
-    if (!isWaiting && busyRuns.size() < MAX_CHUNK_COUNT) {
+    if (!isWaiting && busyRuns.size() - replicatedRuns.size() < MAX_CHUNK_COUNT) {
       findBestChunk().ifPresent(this::submitChunk);
     }
   }
 
   private static double getBenefitRatio(Run run) {
-    return run.demand.getBenefitRatio(
-        run.index.getDataBytes() - run.index.estimatePosition(run.localBlockCount));
+    return run.demand.getBenefitRatio(run.estimateMissingBytes());
+  }
+
+  private boolean isCopyable(Run run) {
+    return !run.isLocal() && !run.isReleased && !busyRuns.contains(run);
   }
 
   private Optional<Chunk> findBestChunk() {
@@ -220,7 +239,12 @@ final class Downloader {
   private void finish(Chunk chunk) {
     chunk.run().localFile.release();
     busyRuns.remove(chunk.run());
-    startDownloads();
+    Runnable next = replicatedRuns.remove(chunk.run());
+    if (next == null) {
+      startDownloads();
+    } else {
+      next.run();
+    }
   }
 
   private record Chunk(RunSet runSet, Run run, int firstBlock, int maxBytes, boolean isUrgent) {

@@ -48,6 +48,9 @@ final class Run implements RunRange.Reader {
 
   boolean isBeingBundled;
 
+  /** Whether a checkpoint of this store lists the run, which may not be uploaded yet. */
+  boolean isCaptured;
+
   /** Whether the run keeps a sparse bundle from being deleted. */
   boolean needsRelocation;
 
@@ -91,6 +94,20 @@ final class Run implements RunRange.Reader {
 
   boolean isLocal() {
     return localBlockCount == index.getBlockCount();
+  }
+
+  int estimateMissingBytes() {
+    return index.getDataBytes() - index.estimatePosition(localBlockCount);
+  }
+
+  /** Gives up the local file. It remains for other workers if a checkpoint may list the run. */
+  void release() {
+    isReleased = true;
+    if (isUploaded || isCaptured) {
+      localFile.releaseForPeers();
+    } else {
+      localFile.discard();
+    }
   }
 
   boolean isRelocatable() {

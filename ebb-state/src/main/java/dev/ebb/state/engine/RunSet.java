@@ -55,13 +55,12 @@ final class RunSet {
     replace(runs.size(), runs.size(), newRuns);
   }
 
-  /** Replaces a half-open range of runs, and discards the local files of those that go. */
+  /** Replaces a half-open range of runs, and releases those that go. */
   void replace(int start, int end, List<Run> replacements) {
     var updated = new ArrayList<>(runs);
     for (Run run : runs.subList(start, end)) {
       if (!replacements.contains(run)) {
-        run.isReleased = true;
-        run.localFile.discard();
+        run.release();
       }
     }
     updated.subList(start, end).clear();
@@ -112,14 +111,7 @@ final class RunSet {
 
   /** Releases the local files. Those of uploaded runs remain for the next owner. */
   void close() {
-    for (Run run : runs) {
-      run.isReleased = true;
-      if (run.isUploaded) {
-        run.localFile.release();
-      } else {
-        run.localFile.discard();
-      }
-    }
+    runs.forEach(Run::release);
   }
 
   @Override

@@ -30,12 +30,12 @@ import dev.ebb.state.storage.PeerMessage;
 import dev.ebb.state.storage.PeerServer;
 import dev.ebb.state.storage.RemoteReader;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The state of one worker's tasks. It and its stores are used only from the worker's loop. */
@@ -59,6 +59,7 @@ public final class StateEngine implements AutoCloseable {
   private final SharedCache cache;
   private final MemoryManager memory;
   private final Downloader downloader;
+  private final RunReplicator replicator;
   private final DiskReclaimer reclaimer;
   private final Cancellable listener;
   private final Cancellable ticker;
@@ -126,6 +127,7 @@ public final class StateEngine implements AutoCloseable {
             maxRunBytes);
     memory = new MemoryManager(cache, cacheBytes);
     downloader = new Downloader(services);
+    replicator = new RunReplicator(services, downloader, memory::listStores);
     reclaimer = new DiskReclaimer(services, memory::listStores);
     listener = network.listen(PeerMessage.PROTOCOL, loop, new PeerServer(files, background));
     ticker = new AlignedTimer(loop, TICK_PERIOD, this::onTick);
@@ -179,9 +181,9 @@ public final class StateEngine implements AutoCloseable {
     new RetriedUpload(services, request, _ -> bundle.markUploaded()).start();
   }
 
-  /** Stops waiting for the peers that {@code hasLeft} accepts. */
-  public void suspectPeers(Predicate<Address> hasLeft) {
-    services.remoteReader().suspectPeers(hasLeft);
+  /** Sets the other live workers, which may have files. It stops waiting for any further peer. */
+  public void setPeers(Collection<Address> addresses) {
+    services.remoteReader().setPeers(addresses);
   }
 
   /**
@@ -200,7 +202,10 @@ public final class StateEngine implements AutoCloseable {
     } while (cache.hasGrown());
   }
 
-  /** Names an object that {@code task} must read, and that the object store has lost. */
+  /**
+   * Names an object that {@code task} must read, and that the object store has lost or does not
+   * deliver.
+   */
   public Optional<String> describeLostObject(TaskId task) {
     return services.remoteReader().describeLostObject(RunSet.getPrefix(task));
   }
@@ -250,7 +255,7 @@ public final class StateEngine implements AutoCloseable {
               var layers = StoreLayers.create(services, new TaskCache(cache), runSet, base);
               var store = new CachedTaskStore(services, memory, downloader, layers);
               memory.addStore(store);
-              services.files().discardUnusedFiles(RunSet.getPrefix(task));
+              layers.discardFilesOutsideBase(services.files());
               result.complete(initializer.apply(store));
             });
     return result;
@@ -274,6 +279,7 @@ public final class StateEngine implements AutoCloseable {
     restoreBudget(MAX_SWEEPS_PER_TICK);
     services.uploadLimiter().tick();
     downloader.startDownloads();
+    replicator.tick();
     services.files().deleteUnusedFiles(FILE_RETENTION_TICK_COUNT);
     reclaimer.tick();
   }

@@ -3,6 +3,7 @@ package dev.ebb.state.engine;
 import dev.ebb.state.RunFile;
 import dev.ebb.state.StoredState;
 import dev.ebb.state.cache.TaskCache;
+import dev.ebb.state.storage.LocalFiles;
 import java.util.List;
 import java.util.Optional;
 
@@ -25,6 +26,12 @@ record StoreLayers(TaskCache cache, Flusher flusher, FlushHistory history, RunSe
     runSet.setEpoch(RunSet.STANDBY_EPOCH);
     List<Run> runs = runSet.getRuns();
     runSet.replace(0, runs.size(), runs.stream().map(this::copyRun).toList());
+  }
+
+  /** A merged run stays while the base lists it, since standbys and later owners start there. */
+  void discardFilesOutsideBase(LocalFiles files) {
+    files.discardUnusedFiles(
+        runSet.getPrefix(), history.getBase().runs().stream().map(RunFile::name).toList());
   }
 
   void close() {

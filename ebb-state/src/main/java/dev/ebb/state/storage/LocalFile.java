@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** The local copy of an object, which may be absent, partial or corrupt. Any thread may use it. */
 public final class LocalFile {
   private final Disk disk;
-  private final String fileName;
+  private String fileName;
   private @Nullable DiskFile file;
 
   /** Changes when the file is closed for good, which invalidates the handles so far. */
@@ -80,6 +80,24 @@ public final class LocalFile {
   public synchronized void discard() {
     isObsolete = true;
     release();
+  }
+
+  /** Like {@link #release}, but revokes any {@link #discard} by another user of the file. */
+  public synchronized void releaseForPeers() {
+    isObsolete = false;
+    release();
+  }
+
+  synchronized String getFileName() {
+    return fileName;
+  }
+
+  /** It blocks. An open descriptor stays valid. */
+  synchronized void rename(String newName) throws IOException {
+    if (exists) {
+      disk.rename(fileName, newName);
+    }
+    fileName = newName;
   }
 
   /** Counts one tick, and returns whether the file is now due for deletion. */

@@ -4,9 +4,12 @@ import dev.ebb.cluster.io.Disk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -99,12 +102,36 @@ public final class LocalFiles {
         files.values().stream().mapToInt(LocalFile::getIdleTickCount).max().orElse(0));
   }
 
-  /** Discards the files under {@code prefix} that have no user. */
-  public synchronized void discardUnusedFiles(String prefix) {
+  /** Makes {@code file} the copy of {@code objectName}, so that peers and later owners find it. */
+  public void renameFile(LocalFile file, String objectName) {
+    String oldName = file.getFileName();
+    String newName = toFileName(objectName);
+    if (oldName.equals(newName)) {
+      return;
+    }
+    file.retain();
+    background.run(
+        () -> {
+          file.rename(newName);
+          return file;
+        },
+        _ -> {
+          moveEntry(file, newName);
+          file.release();
+        },
+        failure -> {
+          LOG.warn("Cannot rename {} to {}: {}", oldName, newName, failure.toString());
+          file.release();
+        });
+  }
+
+  /** Discards the files under {@code prefix} that have no user, except {@code keptObjectNames}. */
+  public synchronized void discardUnusedFiles(String prefix, Collection<String> keptObjectNames) {
     String filePrefix = toFileName(prefix);
-    files
-        .subMap(filePrefix, filePrefix + Character.MAX_VALUE)
-        .values()
+    Set<String> keptNames =
+        keptObjectNames.stream().map(LocalFiles::toFileName).collect(Collectors.toSet());
+    files.subMap(filePrefix, filePrefix + Character.MAX_VALUE).values().stream()
+        .filter(file -> !keptNames.contains(file.getFileName()))
         .forEach(LocalFile::discardIfUnused);
   }
 
@@ -117,6 +144,11 @@ public final class LocalFiles {
     LowSpaceException(long usableBytes, long requiredBytes) {
       super("disk has " + usableBytes + " usable bytes, needs " + requiredBytes);
     }
+  }
+
+  private synchronized void moveEntry(LocalFile file, String newName) {
+    files.values().remove(file);
+    files.put(newName, file);
   }
 
   private void limitOpenFiles() {

@@ -79,6 +79,9 @@ public final class PeerServer implements Receiver<PeerMessage> {
   private @Nullable Bytes readRange(ObjectRange range, boolean mayBlock) {
     LocalFile file = files.acquire(range.name());
     try {
+      if (!file.exists()) {
+        return Bytes.EMPTY; // A search asks every worker.
+      }
       byte[] target = new byte[range.length()];
       return mayBlock
           ? file.read(range.position(), target, target.length)

@@ -11,10 +11,16 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -26,7 +32,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Reads ranges of files from a peer or the object store, whichever has been faster, until a copy
  * passes verification. An urgent read that takes unusually long is hedged: a further attempt
- * starts, and the first intact copy wins.
+ * starts, and the first intact copy wins. While the store is down, all workers are asked.
  */
 public final class RemoteReader {
   private static final Logger LOG = LoggerFactory.getLogger(RemoteReader.class);
@@ -45,6 +51,12 @@ public final class RemoteReader {
 
   /** After this time without an answer of the object store, a standby asks its task's owner. */
   private static final long STANDBY_HEDGE_DELAY_NANOS = Duration.ofMillis(250).toNanos();
+
+  /** A standby may briefly read deleted objects too, which calls for no search. */
+  private static final int FAILURES_UNTIL_SEARCH = 4;
+
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+  private static final long REPORTED_WAIT_NANOS = Duration.ofSeconds(3).toNanos();
 
   /** What waits for a read. */
   public enum Purpose {
@@ -81,8 +93,15 @@ public final class RemoteReader {
   private final ReadLatency objectLatency = new ReadLatency();
   private final Map<Address, PeerClient> peers = new LinkedHashMap<>();
   private final Map<Read, String> lossesByRead = new LinkedHashMap<>();
+  private final Set<Read> pendingReads = new LinkedHashSet<>();
+
+  /** The files that blocking reads have long been waiting for, in an outage. */
+  private final NavigableSet<String> unavailableFiles = new TreeSet<>();
+
+  private final OutageDetector outages = new OutageDetector();
+  private final PeerSearch peerSearch;
   private double hedgeCredit = MAX_OBJECT_READ_COUNT;
-  private int pendingReadCount;
+  private boolean isPolling;
   private long saturationEndNanos;
   private int consecutiveFailureCount;
 
@@ -92,37 +111,52 @@ public final class RemoteReader {
     this.network = network;
     this.objectStore = objectStore;
     this.background = background;
+    peerSearch = new PeerSearch(background, this::getClient);
     saturationEndNanos = loop.getNanoTime();
   }
 
   /** Returns the client for {@code address}, which may have received further files. */
   public PeerClient getPeer(Address address) {
-    PeerClient peer = peers.computeIfAbsent(address, _ -> new PeerClient(loop, network, address));
+    PeerClient peer = getClient(address);
     peer.clearMissingFiles();
     return peer;
   }
 
-  /** Redirects reads to the object store, from each peer whose address {@code hasLeft} accepts. */
-  public void suspectPeers(Predicate<Address> hasLeft) {
-    for (Address address : peers.keySet().stream().filter(hasLeft).toList()) {
-      Objects.requireNonNull(peers.remove(address)).close();
-    }
+  /** Sets the other workers that are alive. The reads from any further peer end at once. */
+  public void setPeers(Collection<Address> addresses) {
+    peerSearch.setWorkers(addresses);
+    var leftAddresses = new LinkedHashSet<>(peers.keySet());
+    addresses.forEach(leftAddresses::remove);
+    leftAddresses.forEach(address -> Objects.requireNonNull(peers.remove(address)).close());
   }
 
   /** Later calls {@code callback} with the range, or with nothing once it is no longer needed. */
   public void read(Request request, Consumer<Optional<Bytes>> callback) {
-    new Read(request, callback).start();
-    if (++pendingReadCount > SATURATION_READ_COUNT) {
+    var read = new Read(request, callback);
+    pendingReads.add(read);
+    read.start();
+    if (pendingReads.size() > SATURATION_READ_COUNT) {
       saturationEndNanos = loop.getNanoTime() + SATURATION_NANOS;
     }
+    schedulePoll();
   }
 
-  /** Names a missing or corrupt object that a read of a file under {@code prefix} waits for. */
+  /**
+   * Names a missing, corrupt or unavailable object that a read of a file under {@code prefix} waits
+   * for.
+   */
   public Optional<String> describeLostObject(String prefix) {
     return lossesByRead.entrySet().stream()
         .filter(entry -> entry.getKey().request.fileRange().name().startsWith(prefix))
         .map(Map.Entry::getValue)
-        .findFirst();
+        .findFirst()
+        .or(
+            () ->
+                Optional.ofNullable(unavailableFiles.ceiling(prefix))
+                    .filter(name -> name.startsWith(prefix))
+                    .map(
+                        "waits for %s, which no worker has, until the object store answers"
+                            ::formatted));
   }
 
   /** Returns whether reads have lately had to queue, because too many were in progress. */
@@ -134,16 +168,42 @@ public final class RemoteReader {
     peers.values().forEach(PeerClient::disconnect);
   }
 
-  private final class Read {
+  private PeerClient getClient(Address address) {
+    return peers.computeIfAbsent(address, _ -> new PeerClient(loop, network, address));
+  }
+
+  private void schedulePoll() {
+    if (!isPolling && !pendingReads.isEmpty()) {
+      isPolling = true;
+      background.schedule(POLL_INTERVAL, this::pollReads);
+    }
+  }
+
+  /** A request that hangs has no callback in which its read could go on. */
+  private void pollReads() {
+    unavailableFiles.clear();
+    long nowNanos = loop.getNanoTime();
+    List.copyOf(pendingReads).forEach(read -> read.poll(nowNanos));
+    isPolling = false;
+    if (pendingReads.isEmpty()) {
+      unavailableFiles.clear();
+    }
+    schedulePoll();
+  }
+
+  private final class Read implements PeerSearch.Read {
     private final Request request;
     private final Consumer<Optional<Bytes>> callback;
     private Cancellable hedgeTimer = () -> {};
     private Cancellable peerTimer = () -> {};
+    private long startNanos;
     private int failureCount;
     private int lossCount;
     private int objectAttemptCount;
     private boolean isAwaitingPeer;
     private boolean isUsingObjectStore;
+    private boolean isAwaitingAdmission;
+    private boolean isSearching;
     private boolean isFinished;
 
     Read(Request request, Consumer<Optional<Bytes>> callback) {
@@ -151,10 +211,37 @@ public final class RemoteReader {
       this.callback = callback;
     }
 
+    @Override
+    public ObjectRange getFileRange() {
+      return request.fileRange();
+    }
+
+    @Override
+    public boolean isFinished() {
+      return isFinished;
+    }
+
+    @Override
+    public boolean tryFinish(Bytes content) {
+      boolean isIntact = request.isIntact().test(content);
+      if (isIntact) {
+        finishRead(Optional.of(content));
+      }
+      return isIntact;
+    }
+
     void start() {
       PeerClient peer = request.peer();
       long nowNanos = loop.getNanoTime();
-      if (peer != null
+      startNanos = nowNanos;
+      if (outages.isStoreDown(nowNanos)) {
+        searchPeers();
+        if (outages.isProbeDue(nowNanos)) {
+          useObjectStore();
+        } else {
+          scheduleHedge(objectLatency.getHedgeDelayNanos(), this::useObjectStore);
+        }
+      } else if (peer != null
           && request.purpose() == Purpose.BLOCKING
           && peer.mayServe(request.fileRange().name())
           && peer.getLatency().getExpectedNanos(nowNanos)
@@ -166,6 +253,30 @@ public final class RemoteReader {
         if (request.purpose() == Purpose.STANDBY) {
           peerTimer = scheduleAttempt(STANDBY_HEDGE_DELAY_NANOS, this::readPeerIfIdle);
         }
+      }
+    }
+
+    void poll(long nowNanos) {
+      if (isFinished || !request.isNeeded().getAsBoolean()) {
+        finishRead(Optional.empty());
+        return;
+      }
+      if (isAwaitingAdmission && outages.admitsRequest(nowNanos)) {
+        isAwaitingAdmission = false;
+        objectPermits.acquire(this::onPermit);
+      }
+      if (outages.isStoreDown(nowNanos)) {
+        searchPeers();
+        if (request.purpose() == Purpose.BLOCKING && nowNanos - startNanos > REPORTED_WAIT_NANOS) {
+          unavailableFiles.add(request.fileRange().name());
+        }
+      }
+    }
+
+    private void searchPeers() {
+      if (!isSearching) {
+        isSearching = true;
+        peerSearch.startRead(this);
       }
     }
 
@@ -181,9 +292,7 @@ public final class RemoteReader {
           request.fileRange(),
           content -> {
             isAwaitingPeer = false;
-            if (request.isIntact().test(content)) {
-              finishRead(Optional.of(content));
-            } else {
+            if (!tryFinish(content)) {
               useObjectStore();
             }
           });
@@ -201,6 +310,9 @@ public final class RemoteReader {
       if (isFinished || !request.isNeeded().getAsBoolean()) {
         objectPermits.release();
         background.schedule(Duration.ZERO, () -> finishRead(Optional.empty()));
+      } else if (!outages.admitsRequest(loop.getNanoTime())) {
+        objectPermits.release();
+        isAwaitingAdmission = true;
       } else {
         hedgeCredit = Math.min(hedgeCredit + HEDGES_PER_READ, MAX_OBJECT_READ_COUNT);
         readObject();
@@ -209,7 +321,8 @@ public final class RemoteReader {
 
     private void readObject() {
       ObjectRange range = request.storedRange().get();
-      long startNanos = loop.getNanoTime();
+      long attemptNanos = loop.getNanoTime();
+      outages.recordRequest(attemptNanos, getTransferNanos());
       if (request.purpose() != Purpose.DOWNLOAD) {
         scheduleHedge(
             objectLatency.getHedgeDelayNanos() << (2 * objectAttemptCount), this::hedgeRead);
@@ -217,7 +330,7 @@ public final class RemoteReader {
       objectAttemptCount++;
       background.report(
           objectStore.startRead(loop, range),
-          content -> onObjectRead(Bytes.wrap(content), startNanos),
+          content -> onObjectRead(Bytes.wrap(content), attemptNanos),
           this::onObjectFailure);
     }
 
@@ -227,23 +340,28 @@ public final class RemoteReader {
     }
 
     private Cancellable scheduleAttempt(long delayNanos, Runnable attempt) {
-      long transferNanos = request.fileRange().length() * HEDGE_DELAY_NANOS_PER_BYTE;
-      return background.schedule(Duration.ofNanos(delayNanos + transferNanos), attempt);
+      return background.schedule(Duration.ofNanos(delayNanos + getTransferNanos()), attempt);
+    }
+
+    private long getTransferNanos() {
+      return request.fileRange().length() * HEDGE_DELAY_NANOS_PER_BYTE;
     }
 
     /** A read that keeps waiting earns credit too, since it may be the only one. */
     private void hedgeRead() {
-      if (hedgeCredit >= 1) {
+      if (hedgeCredit >= 1 && outages.admitsRequest(loop.getNanoTime())) {
         hedgeCredit--;
         readObject();
       } else {
-        hedgeCredit += HEDGES_PER_READ;
+        hedgeCredit = Math.min(hedgeCredit + HEDGES_PER_READ, MAX_OBJECT_READ_COUNT);
         scheduleHedge(objectLatency.getHedgeDelayNanos(), this::hedgeRead);
       }
     }
 
-    private void onObjectRead(Bytes content, long startNanos) {
-      objectLatency.recordSuccess(content.length(), startNanos, loop.getNanoTime());
+    private void onObjectRead(Bytes content, long attemptNanos) {
+      outages.recordResult(/* isAnswer= */ true);
+      peerSearch.clearHolders();
+      objectLatency.recordSuccess(content.length(), attemptNanos, loop.getNanoTime());
       if (request.isIntact().test(content)) {
         consecutiveFailureCount = 0;
         finishRead(Optional.of(content));
@@ -254,13 +372,14 @@ public final class RemoteReader {
 
     private void onObjectFailure(IOException failure) {
       objectLatency.recordFailure(loop.getNanoTime());
-      failAttempt(
-          failure.toString(),
+      String lossCondition =
           switch (failure) {
             case NoSuchFileException _ -> "missing from";
             case EOFException _ -> "truncated in";
             default -> null;
-          });
+          };
+      outages.recordResult(/* isAnswer= */ lossCondition != null);
+      failAttempt(failure.toString(), lossCondition);
     }
 
     /** After the object store has failed, the peer is asked in any case. */
@@ -277,7 +396,10 @@ public final class RemoteReader {
         LOG.warn("Cannot read {}, retrying: {}", request.storedRange().get(), cause);
       }
       readPeerIfIdle();
-      background.scheduleRetry(++failureCount, () -> objectPermits.acquire(this::onPermit));
+      if (++failureCount >= FAILURES_UNTIL_SEARCH) {
+        searchPeers();
+      }
+      background.scheduleRetry(failureCount, () -> objectPermits.acquire(this::onPermit));
     }
 
     private void recordLoss(String condition) {
@@ -295,7 +417,7 @@ public final class RemoteReader {
         return;
       }
       isFinished = true;
-      pendingReadCount--;
+      pendingReads.remove(this);
       hedgeTimer.cancel();
       peerTimer.cancel();
       lossesByRead.remove(this);

@@ -134,7 +134,7 @@ final class RemoteReadTest {
     simulation.runFor(Duration.ofMillis(50));
     Duration start = simulation.getElapsedTime();
 
-    target.engine.suspectPeers(_ -> true);
+    target.engine.setPeers(List.of());
     client.assertRange(0, 10, VALUE_LENGTH);
 
     // The preload's request to the paused peer would time out after another 490 ms.

@@ -1,0 +1,93 @@
+package dev.ebb.state.engine;
+
+import dev.ebb.cluster.background.BackgroundJob;
+import dev.ebb.cluster.background.BackgroundScheduler.Priority;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Supplier;
+
+/**
+ * Downloads the runs that nothing has asked for, of a worker's tasks and standbys. Each run is then
+ * on two disks, so that a task needs no object store even after a failover. It uses only idle time
+ * and spare disk space. See journal/decisions/runs-on-two-disks.md.
+ */
+final class RunReplicator {
+  /** A smaller chunk costs about this much in requests and file operations. */
+  private static final int MIN_CHUNK_BYTES = 64 << 10;
+
+  private static final int MAX_CHUNK_COUNT = 4;
+
+  private record Candidate(RunSet runSet, Run run, int missingBytes) {}
+
+  private final StateServices services;
+  private final Downloader downloader;
+  private final Supplier<List<CachedTaskStore>> stores;
+  private final BackgroundJob job;
+  private final ArrayDeque<Candidate> candidates = new ArrayDeque<>();
+  private int chunkCount;
+  private boolean isWaiting;
+
+  RunReplicator(
+      StateServices services, Downloader downloader, Supplier<List<CachedTaskStore>> stores) {
+    this.services = services;
+    this.downloader = downloader;
+    this.stores = stores;
+    job = services.scheduler().createJob(Priority.REPLICATION);
+  }
+
+  /** Call it once a second. Small runs come first, since most lookups end in the newest ones. */
+  void tick() {
+    long nowNanos = services.loop().getNanoTime();
+    candidates.clear();
+    stores.get().stream()
+        .flatMap(store -> store.findReplicatedRuns(nowNanos).stream())
+        .flatMap(
+            runSet ->
+                runSet.getRuns().stream()
+                    .filter(run -> !run.isLocal())
+                    .map(run -> new Candidate(runSet, run, run.estimateMissingBytes())))
+        .sorted(Comparator.comparingInt(Candidate::missingBytes))
+        .forEach(candidates::add);
+    submitChunk();
+  }
+
+  private void submitChunk() {
+    if (isWaiting
+        || chunkCount == MAX_CHUNK_COUNT
+        || services.files().getLastUsableBytes() < DiskReserves.REPLICATION_BYTES
+        || candidates.isEmpty()) {
+      return;
+    }
+    Candidate candidate = candidates.remove();
+    int byteCount =
+        Math.clamp(candidate.run.estimateMissingBytes(), MIN_CHUNK_BYTES, Downloader.CHUNK_BYTES);
+    isWaiting = true;
+    job.submitStep(
+        byteCount * DownloadDemand.DOWNLOAD_NANOS_PER_BYTE, () -> startChunk(candidate, byteCount));
+  }
+
+  private void startChunk(Candidate candidate, int byteCount) {
+    if (downloader.tryCopyChunk(candidate.runSet, candidate.run, () -> onChunkEnded(candidate))) {
+      chunkCount++;
+    }
+    // An idle worker's budget would allow bursts that delay its log and the tasks of its peers.
+    services
+        .background()
+        .schedule(
+            Duration.ofNanos(byteCount * BackgroundJob.MAX_NANOS_PER_BYTE),
+            () -> {
+              isWaiting = false;
+              submitChunk();
+            });
+  }
+
+  private void onChunkEnded(Candidate candidate) {
+    chunkCount--;
+    if (!candidate.run.isLocal() && !candidate.run.isReleased) {
+      candidates.addFirst(candidate);
+    }
+    submitChunk();
+  }
+}
