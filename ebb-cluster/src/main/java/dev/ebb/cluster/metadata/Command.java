@@ -223,4 +223,10 @@ public sealed interface Command {
 
   /** Raises the feature level. Rejected unless each node that is expected to run supports it. */
   record RaiseFeatureLevel(int level) implements Command {}
+
+  /**
+   * Notes that the object store has a snapshot with the members up to {@code lastGeneration}. It
+   * needs feature level 5.
+   */
+  record RecordUpload(int lastGeneration) implements Command {}
 }

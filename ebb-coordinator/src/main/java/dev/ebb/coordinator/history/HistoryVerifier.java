@@ -1,5 +1,6 @@
 package dev.ebb.coordinator.history;
 
+import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.control.ControlMessage;
@@ -47,6 +48,7 @@ public final class HistoryVerifier implements AutoCloseable {
 
   private static final Duration UPLOAD_TIMEOUT = Duration.ofSeconds(30);
   private static final int SNAPSHOT_PART_BYTES = 512 << 10;
+  private static final int UPLOAD_RECORD_LEVEL = Revision.V5.getNumber();
 
   private final EventLoop loop;
   private final ClusterState state;
@@ -94,9 +96,11 @@ public final class HistoryVerifier implements AutoCloseable {
     storeChangeNanos = loop.getNanoTime();
     // The previous leader's last uploads may have failed, but it gave tasks to no missing node.
     uploadedNodes =
-        state.getOwnerships().listLiveRoutes().stream()
-            .flatMap(route -> Stream.ofNullable(route.owner()))
-            .map(Incarnation::node)
+        Stream.concat(
+                state.getMembership().getUploadedNodes().stream(),
+                state.getOwnerships().listLiveRoutes().stream()
+                    .flatMap(route -> Stream.ofNullable(route.owner()))
+                    .map(Incarnation::node))
             .collect(Collectors.toUnmodifiableSet());
     beginTerm = new Command.BeginTerm(loop.getRandom().nextLong());
     var _ = metadata.submit(beginTerm);
@@ -342,14 +346,24 @@ public final class HistoryVerifier implements AutoCloseable {
             loop.getWallTimeMs(),
             state.createSnapshotWithoutCredentials());
     Set<NodeId> nodes = Set.copyOf(state.getMembership().listExpectedNodes());
+    int lastGeneration = state.getMembership().getLastGeneration();
     callStore(
         () -> store.replaceLatest(previous, content),
         latest -> {
           verifyStore(latest);
           if (uploadedVersion == content.position().version()) {
             uploadedNodes = nodes;
+            recordUpload(lastGeneration);
           }
         });
+  }
+
+  /** Tells the next leader, which may be elected while the object store is down. */
+  private void recordUpload(int lastGeneration) {
+    if (state.getFeatureLevel() >= UPLOAD_RECORD_LEVEL
+        && !state.getMembership().listUnrecordedNodes(lastGeneration).isEmpty()) {
+      var _ = metadata.submit(new Command.RecordUpload(lastGeneration));
+    }
   }
 
   private void endPause() {

@@ -240,6 +240,10 @@ public final class ClusterState {
         yield ACCEPTED;
       }
       case Command.RaiseFeatureLevel(int level) -> raiseFeatureLevel(level);
+      case Command.RecordUpload(int lastGeneration) -> {
+        membership.recordUpload(lastGeneration);
+        yield ACCEPTED;
+      }
       case RecordUsage totals -> recordUsage(totals);
       case Command.RecordRate sample -> recordRate(sample);
       case Command.RecordClock(long uptimeMs, long offsetMs) -> {

@@ -1,5 +1,6 @@
 package dev.ebb.coordinator.state;
 
+import dev.ebb.api.compat.Since;
 import static dev.ebb.coordinator.state.Outcomes.ACCEPTED;
 import static dev.ebb.coordinator.state.Outcomes.reject;
 
@@ -33,6 +34,7 @@ public final class Membership {
   private final Set<NodeId> allocatedNodes = new TreeSet<>();
   private final Set<NodeId> releasedNodes = new TreeSet<>();
   private final Set<NodeId> cordonedNodes = new TreeSet<>();
+  private final Set<NodeId> uploadedNodes = new TreeSet<>();
   private final SortedMap<NodeId, Member> changedMembers = new TreeMap<>();
   private final List<Incarnation> fencedIncarnations = new ArrayList<>();
   private int lastGeneration;
@@ -41,8 +43,9 @@ public final class Membership {
       List<Member> members,
       List<NodeId> allocatedNodes,
       List<NodeId> releasedNodes,
-      List<NodeId> cordonedNodes) {
-    static final Snapshot EMPTY = new Snapshot(List.of(), List.of(), List.of(), List.of());
+      List<NodeId> cordonedNodes,
+      @Since(Revision.V5) List<NodeId> uploadedNodes) {
+    static final Snapshot EMPTY = new Snapshot(List.of(), List.of(), List.of(), List.of(), List.of());
   }
 
   Membership(Snapshot snapshot) {
@@ -53,6 +56,7 @@ public final class Membership {
     allocatedNodes.addAll(snapshot.allocatedNodes());
     releasedNodes.addAll(snapshot.releasedNodes());
     cordonedNodes.addAll(snapshot.cordonedNodes());
+    uploadedNodes.addAll(snapshot.uploadedNodes());
   }
 
   /** Returns every member, fenced ones too, by ascending id. */
@@ -137,6 +141,28 @@ public final class Membership {
   /** Returns the nodes that were released and not allocated again. */
   public Set<NodeId> getReleasedNodes() {
     return Collections.unmodifiableSet(releasedNodes);
+  }
+
+  /**
+   * Returns the nodes that an uploaded snapshot expects, and that have been expected ever since.
+   * The object store's present snapshot therefore expects them too.
+   */
+  public Set<NodeId> getUploadedNodes() {
+    return Collections.unmodifiableSet(uploadedNodes);
+  }
+
+  public int getLastGeneration() {
+    return lastGeneration;
+  }
+
+  /** Returns what {@link Command.RecordUpload} adds: those that have not been fenced since then. */
+  public List<NodeId> listUnrecordedNodes(int uploadedGeneration) {
+    return members.values().stream()
+        .filter(member -> member.status() != Status.FENCED)
+        .filter(member -> member.generation() <= uploadedGeneration)
+        .map(Member::getNodeId)
+        .filter(node -> !uploadedNodes.contains(node))
+        .toList();
   }
 
   /** Returns whether {@code node} drains on request, so that no plan may activate or release it. */
@@ -242,6 +268,10 @@ public final class Membership {
     return ACCEPTED;
   }
 
+  void recordUpload(int uploadedGeneration) {
+    uploadedNodes.addAll(listUnrecordedNodes(uploadedGeneration));
+  }
+
   void fenceAll(int skippedGenerationCount) {
     lastGeneration += skippedGenerationCount;
     List.copyOf(members.values())
@@ -264,6 +294,7 @@ public final class Membership {
   void release(NodeId node) {
     if (allocatedNodes.remove(node)) {
       releasedNodes.add(node);
+      uploadedNodes.remove(node);
       Member member = members.get(node);
       if (member != null && member.status() != Status.FENCED) {
         put(
@@ -295,7 +326,8 @@ public final class Membership {
         List.copyOf(members.values()),
         List.copyOf(allocatedNodes),
         List.copyOf(releasedNodes),
-        List.copyOf(cordonedNodes));
+        List.copyOf(cordonedNodes),
+        List.copyOf(uploadedNodes));
   }
 
   /** librdkafka keeps its backoff for an address, also if that gets another node id. */
@@ -319,6 +351,9 @@ public final class Membership {
       fencedIncarnations.add(previous.getIncarnation());
     }
     changedMembers.put(member.getNodeId(), member);
+    if (member.status() == Status.FENCED && !allocatedNodes.contains(member.getNodeId())) {
+      uploadedNodes.remove(member.getNodeId());
+    }
     if (member.status() != Status.DRAINING) {
       cordonedNodes.remove(member.getNodeId());
     }
