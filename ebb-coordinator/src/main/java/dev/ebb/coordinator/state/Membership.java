@@ -1,10 +1,10 @@
 package dev.ebb.coordinator.state;
 
-import dev.ebb.api.compat.Since;
 import static dev.ebb.coordinator.state.Outcomes.ACCEPTED;
 import static dev.ebb.coordinator.state.Outcomes.reject;
 
 import dev.ebb.api.compat.Revision;
+import dev.ebb.api.compat.Since;
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.Outcome;
@@ -45,7 +45,8 @@ public final class Membership {
       List<NodeId> releasedNodes,
       List<NodeId> cordonedNodes,
       @Since(Revision.V5) List<NodeId> uploadedNodes) {
-    static final Snapshot EMPTY = new Snapshot(List.of(), List.of(), List.of(), List.of(), List.of());
+    static final Snapshot EMPTY =
+        new Snapshot(List.of(), List.of(), List.of(), List.of(), List.of());
   }
 
   Membership(Snapshot snapshot) {

@@ -176,6 +176,7 @@ final class FullDiskTest {
     assertThat(disk.failureCount).isGreaterThan(20);
     writer.assertRange(0, KEY_COUNT / 4, VALUE_LENGTH + 3);
     List<RunFile> runs = writer.checkpoint();
+    simulation.runFor(Duration.ofSeconds(2)); // Deletes the runs of the previous checkpoint.
     assertThat(node.getDisk().listFiles()).hasSameSizeAs(runs);
     cluster
         .addNode(1 << 20)

@@ -284,7 +284,8 @@ final class RemoteReadTest {
   }
 
   @Test
-  void runsAreDownloadedOnlyOnceTheirReadsJustifyIt() {
+  void busyWorkerDownloadsRunsOnlyOnceTheirReadsJustifyIt() {
+    target.scheduler.setForeground(() -> Foreground.RUNNABLE);
     StoreClient client = target.openInactive(TASK, 2, runs, source);
     client.store.activate();
     simulation.runFor(Duration.ofMinutes(5));
