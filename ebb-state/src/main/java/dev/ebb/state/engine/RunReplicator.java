@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Downloads the runs that nothing has asked for, of a worker's tasks and standbys. Each run is then
@@ -19,7 +20,12 @@ final class RunReplicator {
 
   private static final int MAX_CHUNK_COUNT = 4;
 
-  private record Candidate(RunSet runSet, Run run, int missingBytes) {}
+  /** An owner's run may have no other copy, and most lookups end in the small, new runs. */
+  private static final Comparator<Candidate> COPY_ORDER =
+      Comparator.comparing(Candidate::isStandby)
+          .thenComparingInt(candidate -> candidate.run.estimateMissingBytes());
+
+  private record Candidate(RunSet runSet, Run run, boolean isStandby) {}
 
   private final StateServices services;
   private final Downloader downloader;
@@ -37,20 +43,24 @@ final class RunReplicator {
     job = services.scheduler().createJob(Priority.REPLICATION);
   }
 
-  /** Call it once a second. Small runs come first, since most lookups end in the newest ones. */
+  /** Call it once a second. */
   void tick() {
     long nowNanos = services.loop().getNanoTime();
     candidates.clear();
     stores.get().stream()
-        .flatMap(store -> store.findReplicatedRuns(nowNanos).stream())
+        .flatMap(store -> listCandidates(store, nowNanos))
+        .sorted(COPY_ORDER)
+        .forEach(candidates::add);
+    submitChunk();
+  }
+
+  private static Stream<Candidate> listCandidates(CachedTaskStore store, long nowNanos) {
+    return store.findReplicatedRuns(nowNanos).stream()
         .flatMap(
             runSet ->
                 runSet.getRuns().stream()
                     .filter(run -> !run.isLocal())
-                    .map(run -> new Candidate(runSet, run, run.estimateMissingBytes())))
-        .sorted(Comparator.comparingInt(Candidate::missingBytes))
-        .forEach(candidates::add);
-    submitChunk();
+                    .map(run -> new Candidate(runSet, run, store.isStandby())));
   }
 
   private void submitChunk() {
