@@ -13,5 +13,6 @@ The HTTP node counts states from their arrival until the client has them, and an
 **Cost.** A query encodes a value state once more, to learn its size. Of 128 concurrent queries of 5 MB, two thirds got 503 after their timeout.
 
 **Wrong guess.** The first test measured the heap that is reachable from the worker, and passed without the fix. It now counts the results that one barrier confirms.
+That test was committed while it failed: `Worker.getStateReader` creates a reader, and the test took one per query, where the server has one.
 
 **Tests.** `RetainedMemoryTest.boundsResultsOfConcurrentStateQueries` and `StateBudgetTest`.

@@ -18,6 +18,7 @@ import dev.ebb.simulated.cluster.SimulatedCluster;
 import dev.ebb.simulated.cluster.SimulatedNode;
 import dev.ebb.simulation.ReachableHeap;
 import dev.ebb.simulation.Simulation;
+import dev.ebb.worker.serving.StateReader;
 import dev.ebb.worker.topic.ProduceResult;
 import dev.ebb.worker.topic.ProducerBatch;
 import dev.ebb.worker.topic.StateResult;
@@ -125,7 +126,8 @@ class RetainedMemoryTest {
     var answerTimes = new ArrayList<Duration>();
     Consumer<StateResult> recordAnswer =
         result -> {
-          if (result instanceof StateResult.Found) {
+          if (result instanceof StateResult.Found found
+              && LARGE_TEXT.equals(found.states().get("value"))) {
             answerTimes.add(simulation.getElapsedTime());
           }
         };
@@ -133,8 +135,9 @@ class RetainedMemoryTest {
     for (SimulatedNode node : cluster.listNodes(SimulatedNode::isWorker)) {
       node.callWorker(
           worker -> {
+            StateReader reader = worker.getStateReader();
             for (int count = 0; count < queryCount; count++) {
-              worker.getStateReader().readState("work", "0", recordAnswer);
+              reader.readState("work", "0", recordAnswer);
             }
           });
     }
