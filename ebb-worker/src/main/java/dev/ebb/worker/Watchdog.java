@@ -173,7 +173,7 @@ final class Watchdog implements AutoCloseable {
     Duration maxTimeout =
         Collections.max(
             List.of(recordTimeout.minus(Speculation.TIMEOUT), recordTimeout.dividedBy(2)));
-    if (blockedTime.compareTo(maxTimeout) >= 0 || hasFilledHeap()) {
+    if (blockedTime.compareTo(maxTimeout) >= 0) {
       Speculation.abandonAll();
     } else {
       Speculation.abandonOverdue(blockedTime);

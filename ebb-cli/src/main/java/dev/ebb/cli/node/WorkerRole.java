@@ -27,6 +27,7 @@ import dev.ebb.gateway.kafka.KafkaGateway;
 import dev.ebb.gateway.rpc.RelayedPartitions;
 import dev.ebb.gateway.rpc.TopicClient;
 import dev.ebb.gateway.rpc.TopicServer;
+import dev.ebb.runtime.graph.SpeculationHeapGuard;
 import dev.ebb.worker.Worker;
 import dev.ebb.worker.WorkerEnvironment;
 import dev.ebb.worker.warmup.WarmUpRunner;
@@ -78,6 +79,7 @@ final class WorkerRole {
         ProfileService.listen(systemLoop, network, options.dataDirectory.resolve("profile.jfr"));
     this.topicClient = topicClient;
     this.options = options;
+    SpeculationHeapGuard.start(systemLoop::getHeapUsage);
     boolean isSingleMachine = network.getAddress().isLoopback();
     warmUpRunner =
         WarmUpRun.createRunner(

@@ -8,7 +8,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A period in which threads run user code without effect, on state that no real execution may have.
@@ -28,10 +31,12 @@ public final class Speculation implements AutoCloseable {
 
   private static final MethodHandle CHECK = CHECK_SITE.dynamicInvoker();
 
+  private static volatile @Nullable Thread observer;
+
   /** Ends an abandoned call. */
   public static final class AbandonedError extends Error {
     public AbandonedError() {
-      super("the speculative call did not return in time");
+      super("the speculative call did not return in time, or filled the heap");
     }
   }
 
@@ -61,7 +66,17 @@ public final class Speculation implements AutoCloseable {
 
   private static Speculation register(Speculation speculation) {
     RUNNING.add(speculation);
+    LockSupport.unpark(observer);
     return speculation;
+  }
+
+  /** Unparks {@code thread} at the beginning of each further speculation. */
+  static void setObserver(Thread thread) {
+    observer = thread;
+  }
+
+  static Set<Speculation> listUnabandoned() {
+    return RUNNING.stream().filter(each -> !each.isAbandoned).collect(Collectors.toSet());
   }
 
   public static boolean isAnyRunning() {
