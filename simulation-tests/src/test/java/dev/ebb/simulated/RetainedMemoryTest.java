@@ -2,10 +2,12 @@ package dev.ebb.simulated;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ebb.api.Context;
 import dev.ebb.api.KeyType;
 import dev.ebb.api.KeyedContext;
 import dev.ebb.api.Message;
 import dev.ebb.api.Pipeline;
+import dev.ebb.api.Table;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.state.ListState;
@@ -31,6 +33,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Named;
@@ -150,6 +153,32 @@ class RetainedMemoryTest {
   }
 
   @Test
+  void releasesTheViewsOfATablesEarlierContents() {
+    var pipeline = new Pipeline();
+    dev.ebb.api.Stream<Long> keys =
+        pipeline.readFrom("keys").map("parse", NumberClient::toNumber, Codecs.LONG);
+    Table<byte[]> table =
+        keys.filter("select-rows", key -> key < 0)
+            .keyBy(key -> key, KeyType.LONG)
+            .toTable("table", key -> key, Codecs.LONG)
+            .derive(_ -> new byte[1 << 20]);
+    keys.filter("select-lookups", key -> key >= 0)
+        .keyBy(key -> key, KeyType.LONG)
+        .lookUp("look-up", table, (Long _, byte[] _, Context<Long> _) -> callCount++, Codecs.LONG);
+    startCluster(pipeline);
+    long initialBytes = measureLargestWorker().getTotalBytes();
+
+    for (long key : listKeys()) {
+      produceRecord(-1 - key, /* paddingBytes= */ 0);
+      produceRecord(key, /* paddingBytes= */ 0);
+    }
+    cluster.waitUntil("all records are processed", () -> callCount >= SHARD_COUNT);
+
+    ReachableHeap heap = measureLargestWorker();
+    assertThat(heap.getTotalBytes() - initialBytes).as(heap.toString()).isLessThan(3 << 20);
+  }
+
+  @Test
   void boundsPositionsOfProducers() {
     startCluster((_, _) -> {});
     ProducerBatch first = createBatch(listKeys().getFirst(), /* paddingBytes= */ 0);
@@ -190,6 +219,10 @@ class RetainedMemoryTest {
         .keyBy(String::hashCode, KeyType.INT)
         .map("copy", text -> text, Codecs.STRING)
         .sinkTo("texts", text -> new Message(null, Bytes.encodeUtf8(text)));
+    startCluster(pipeline);
+  }
+
+  private void startCluster(Pipeline pipeline) {
     cluster =
         new SimulatedCluster(
             simulation, new ClusterConfig(1, false, 3, SHARD_COUNT, true, 64 << 20), pipeline);
@@ -199,14 +232,14 @@ class RetainedMemoryTest {
 
   /** Returns one key of each shard. */
   private static List<Long> listKeys() {
-    return LongStream.range(0, SHARD_COUNT)
-        .mapToObj(
-            shard ->
-                Stream.iterate(0L, key -> key + 1)
-                    .filter(key -> selectShard(key) == shard)
-                    .findFirst()
-                    .orElseThrow())
-        .toList();
+    return IntStream.range(0, SHARD_COUNT).mapToObj(shard -> findKey(shard, SHARD_COUNT)).toList();
+  }
+
+  static long findKey(int shard, int shardCount) {
+    return LongStream.iterate(0, key -> key + 1)
+        .filter(key -> new ShardSelector().selectShard(KeyType.LONG, key, shardCount) == shard)
+        .findFirst()
+        .orElseThrow();
   }
 
   private static int selectShard(long key) {

@@ -36,6 +36,8 @@ public final class StageTimers {
   /** These hold a few hundred wakeups, whose keys then wait for memory together. */
   private static final int MAX_BATCH_CHUNKS = 12;
 
+  private static final long MAX_BUFFERED_BYTES = 1 << 20;
+
   private static final String DEFERRED_SUFFIX = "/deferred"; // No stage's name has a slash.
 
   private final BatchKeys keys;
@@ -74,6 +76,18 @@ public final class StageTimers {
    */
   public void enableBuffer() {
     buffer = new WakeupBuffer(keys);
+  }
+
+  /** Returns the heap of the wakeups that are not in the store yet. */
+  public long getBufferedBytes() {
+    return buffer == null ? 0 : buffer.getSizeBytes();
+  }
+
+  /** Stores the wakeups early if they are many, which changes no order. No call may be open. */
+  public void flushBufferIfLarge() {
+    if (getBufferedBytes() > MAX_BUFFERED_BYTES) {
+      flushBuffer();
+    }
   }
 
   /** Adds a wakeup of the key that {@code wakeupKey} encodes. A second one is harmless. */

@@ -30,7 +30,7 @@ public final class TaskState {
 
     private Table(String name) {
       this.name = name;
-      number = tableNames.indexOf(name);
+      number = numbersByName.getOrDefault(name, -1);
     }
 
     public boolean exists() {
@@ -46,6 +46,7 @@ public final class TaskState {
       if (number < 0) {
         number = tableNames.size();
         tableNames.add(name);
+        numbersByName.put(name, number);
       }
       return number;
     }
@@ -53,6 +54,7 @@ public final class TaskState {
 
   private final TaskStore store;
   private final List<String> tableNames;
+  private final Map<String, Integer> numbersByName = new HashMap<>();
   private final StateSchemas schemas;
   private final Map<String, Table> tables = new HashMap<>();
   private final ScratchBuffers buffers = new ScratchBuffers();
@@ -66,6 +68,9 @@ public final class TaskState {
   public TaskState(TaskStore store, List<String> tableNames, Map<String, SchemaHistory> schemas) {
     this.store = store;
     this.tableNames = new ArrayList<>(tableNames);
+    for (int number = 0; number < tableNames.size(); number++) {
+      numbersByName.putIfAbsent(tableNames.get(number), number);
+    }
     this.schemas = new StateSchemas(schemas);
   }
 
@@ -113,7 +118,9 @@ public final class TaskState {
 
   /** Gives a table another name, so that {@code name} is absent again. Neither may be in use. */
   public void renameTable(String name, String newName) {
-    tableNames.set(tableNames.indexOf(name), newName);
+    int number = Objects.requireNonNull(numbersByName.remove(name));
+    tableNames.set(number, newName);
+    numbersByName.merge(newName, number, Math::min);
     tables.remove(name);
     tables.remove(newName);
   }

@@ -34,6 +34,10 @@ final class WakeupBuffer {
     return dueTimesMs.isEmpty();
   }
 
+  long getSizeBytes() {
+    return content.getSize() + (long) (Long.BYTES + Integer.BYTES) * dueTimesMs.size();
+  }
+
   void addWakeup(long dueTimeMs, Encoder wakeup) {
     if (transactionNumber != keys.getTransactionNumber()) {
       transactionNumber = keys.getTransactionNumber();

@@ -65,6 +65,11 @@ public final class BoundedOutput implements ChainOutput {
     return !records.isEmpty() || !deadLetters.isEmpty();
   }
 
+  /** Returns what the current block has passed on, which its task holds until the block's end. */
+  long getBlockBytes() {
+    return records.getBlockBytes() + deadLetters.getBlockBytes();
+  }
+
   int getMaxBlockBytes() {
     return records.getMaxBlockBytes();
   }

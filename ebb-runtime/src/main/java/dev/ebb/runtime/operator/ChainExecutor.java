@@ -61,6 +61,7 @@ public final class ChainExecutor {
   private final Decoder decoder;
   private final CombineStages combineStages;
   private final CounterTable counters;
+  private final HeldRecordSizes heldRecordSizes;
   private ChainWatermarks watermarks;
 
   /** The operators that wait in mid-batch for the later ones to take their outputs, ascending. */
@@ -137,6 +138,7 @@ public final class ChainExecutor {
     abandonedRecords = new AbandonedRecords(chain, operators);
     combineStages = new CombineStages(chain, operators, combineBuffers);
     counters = new CounterTable(chain.state);
+    heldRecordSizes = new HeldRecordSizes(chain);
   }
 
   public Topology getTopology() {
@@ -506,6 +508,7 @@ public final class ChainExecutor {
         for (Operator operator : operators) {
           operator.releaseFinishedInputs();
         }
+        heldRecordSizes.finishEstimates();
         chain.batchNumber++;
         return true;
       }
@@ -567,6 +570,22 @@ public final class ChainExecutor {
       }
     }
     return isDrained;
+  }
+
+  /** Returns about how much of the heap the current block takes between two steps. */
+  public long estimateHeldBytes() {
+    long byteCount = chain.topology.callInForm(() -> chain.revision.call(this::sumOperatorBytes));
+    heldRecordSizes.finishEstimates();
+    chain.state.trimBuffers();
+    return byteCount + chain.output.getBlockBytes();
+  }
+
+  private long sumOperatorBytes() {
+    long byteCount = 0;
+    for (Operator operator : operators) {
+      byteCount += operator.estimateHeldBytes(heldRecordSizes);
+    }
+    return byteCount;
   }
 
   public boolean hasWatermarks() {

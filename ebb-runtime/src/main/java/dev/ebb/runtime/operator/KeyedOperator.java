@@ -82,6 +82,28 @@ sealed class KeyedOperator extends Operator implements KeyedContext<Object, Obje
     return CallLoop.createKeyed(this, function);
   }
 
+  @Override
+  void runLoop(CallLoop loop, RecordBatch batch) {
+    flushLargeTimerBuffers();
+    loop.runCalls(batch);
+  }
+
+  @Override
+  long estimateHeldBytes(HeldRecordSizes sizes) {
+    return super.estimateHeldBytes(sizes)
+        + timers.getBufferedBytes()
+        + (processingTimeTimers == null ? 0 : processingTimeTimers.getBufferedBytes());
+  }
+
+  private void flushLargeTimerBuffers() {
+    if (!chain.isSpeculative) {
+      timers.flushBufferIfLarge();
+      if (processingTimeTimers != null) {
+        processingTimeTimers.flushBufferIfLarge();
+      }
+    }
+  }
+
   /** Precedes the function's call on a record. */
   final void selectKey(int keyIndex) {
     keys.select(keyIndex);
@@ -195,6 +217,7 @@ sealed class KeyedOperator extends Operator implements KeyedContext<Object, Obje
       }
       chain.guard.enterSite(this);
       while (nextWakeupIndex < wakeups.size()) {
+        flushLargeTimerBuffers();
         try {
           fireNextTimer();
         } catch (StackOverflowError e) {

@@ -108,6 +108,20 @@ final class LookupOperator extends Operator {
   }
 
   @Override
+  void releaseFinishedInputs() {
+    super.releaseFinishedInputs();
+    table.releaseLoadedSlots();
+    if (chain.isSpeculative) {
+      view = null; // This executor may never run again.
+    }
+  }
+
+  @Override
+  long estimateHeldBytes(HeldRecordSizes sizes) {
+    return super.estimateHeldBytes(sizes) + table.getLoadedBytes();
+  }
+
+  @Override
   CallLoop createLoop() {
     return CallLoop.create(this, (record, _) -> process(record));
   }
@@ -126,6 +140,9 @@ final class LookupOperator extends Operator {
       }
     } else if (!chain.isSpeculative) {
       table.applyUpdate(update);
+      if (view != null && !table.getContentHash().equals(viewHash)) {
+        view = null; // Each task without further records would keep the view of another content.
+      }
     }
   }
 

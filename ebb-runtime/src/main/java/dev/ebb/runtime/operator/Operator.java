@@ -158,8 +158,19 @@ abstract class Operator implements Context<Object>, CallSite {
   }
 
   /** Call it once no record is left in the chain. */
-  final void releaseFinishedInputs() {
+  void releaseFinishedInputs() {
     finishedInputs = null;
+  }
+
+  /** Returns about how much of the heap the stage holds for the batch in progress. */
+  long estimateHeldBytes(HeldRecordSizes sizes) {
+    RecordBatch batch = findLatestInputs();
+    long byteCount =
+        batch == null ? 0 : sizes.estimateBytes(batch.size(), batch::getRecord, batch::getEdgeId);
+    for (OutputPort port : outputs.listPorts()) {
+      byteCount += port.estimateHeldBytes(sizes);
+    }
+    return byteCount;
   }
 
   /** Adds an upstream stage's outputs, and takes the batch itself if {@code isLastReader}. */

@@ -134,6 +134,13 @@ final class OutputPort {
     return estimatedBytes;
   }
 
+  /** Unlike {@link #estimateBatchBytes}, this measures a single record too, and changes nothing. */
+  long estimateHeldBytes(HeldRecordSizes sizes) {
+    return size == 0 || routers.isEmpty()
+        ? 0
+        : sizes.estimateBytes(size, index -> records[index], _ -> routers.getFirst().getEdge().id());
+  }
+
   /** Returns the sampled index that follows the sampled {@code index}. */
   static int findNextSample(int index) {
     // Multiples of the golden ratio fall evenly on each phase of any period in the sizes.

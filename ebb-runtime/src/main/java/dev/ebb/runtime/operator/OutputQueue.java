@@ -84,6 +84,10 @@ final class OutputQueue implements ChainOutput {
     maxBlockBytes = maxBytes;
   }
 
+  long getBlockBytes() {
+    return blockBytes;
+  }
+
   int getMaxBlockBytes() {
     return maxBlockBytes;
   }

@@ -132,9 +132,6 @@ final class Partitioner implements CallSite {
       for (int index = 0; index < batch.size(); index++) {
         currentIndex = index;
         tryRouteRecord(batch, index, KeyLoop.NO_SHARD);
-        if (edge.isBroadcast()) {
-          chain.output.storeFullChunks();
-        }
       }
     } else {
       routeBySelector(batch, keyLoop, isLastReader);
@@ -286,6 +283,10 @@ final class Partitioner implements CallSite {
         checksum.update(shard);
         checksum.update(shard >>> Byte.SIZE);
         checksum.update(handoff.getSize());
+      }
+      // The heap could not hold a large row's copies for all shards. No call is open in a batch.
+      if (edge.isBroadcast() && currentBatch != null) {
+        chain.output.storeFullChunks();
       }
     }
   }

@@ -42,6 +42,8 @@ final class TableReplica extends AbstractMap<Object, Object> {
    */
   static final String OWN_ROWS_PREFIX = "table-rows/";
 
+  private static final int SLOT_OVERHEAD_BYTES = 40;
+
   /** An encoded {@link TableUpdate}, and the version of the pipeline that encoded it. */
   record Slot(int version, byte[] update) {
     static final Codec<Slot> CODEC = Codecs.ofRecord(Slot.class);
@@ -72,8 +74,9 @@ final class TableReplica extends AbstractMap<Object, Object> {
   private final int summaryTable;
 
   /** What {@link #readContent} has so far, so that a wait for the store does not restart it. */
-  private final List<Slot> loadedSlots = new ArrayList<>();
+  private List<Slot> loadedSlots = new ArrayList<>();
 
+  private long loadedBytes;
   private @Nullable Summary summary;
 
   TableReplica(ChainContext chain, Stage source) {
@@ -151,10 +154,11 @@ final class TableReplica extends AbstractMap<Object, Object> {
     Summary expected = getSummary();
     while (loadedSlots.size() < expected.slotCount) {
       loadedSlots.add(readSlot(loadedSlots.size()));
+      loadedBytes += SLOT_OVERHEAD_BYTES + loadedSlots.getLast().update.length;
     }
     List<Slot> slots =
         loadedSlots.stream().sorted(Comparator.comparing(Slot::update, Arrays::compare)).toList();
-    loadedSlots.clear();
+    releaseLoadedSlots();
     var content = new LinkedHashMap<Object, Object>();
     Summary actual = Summary.EMPTY;
     for (Slot slot : slots) {
@@ -195,7 +199,20 @@ final class TableReplica extends AbstractMap<Object, Object> {
     state.put(Summary.CODEC, updated);
     state.getStore().commit();
     summary = updated;
-    loadedSlots.clear();
+    releaseLoadedSlots();
+  }
+
+  /** Returns the heap of what an unfinished {@link #readContent} has read. */
+  long getLoadedBytes() {
+    return loadedBytes;
+  }
+
+  /** Abandons an unfinished {@link #readContent}, as when another task has derived the view. */
+  void releaseLoadedSlots() {
+    if (!loadedSlots.isEmpty()) {
+      loadedSlots = new ArrayList<>();
+      loadedBytes = 0;
+    }
   }
 
   private static int findLinkIndex(ChainContext chain, Stage source) {

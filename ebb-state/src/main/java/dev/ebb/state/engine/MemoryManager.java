@@ -13,6 +13,9 @@ final class MemoryManager {
   /** The heap that fetched blocks take, over all stores. */
   private static final long MAX_FETCHED_BYTES = 16 << 20;
 
+  /** What the stores within their shares may add together, since one call can write far more. */
+  private static final long MAX_EXCESS_PINNED_BYTES = 128 << 20;
+
   private static final int STORES_PER_UNCHECKED_PAGE = 8;
 
   private static final Comparator<CachedTaskStore> SPILL_ORDER =
@@ -27,6 +30,7 @@ final class MemoryManager {
   private long uncheckedBytes;
   private long mergeBacklog;
   private boolean isOverLimit;
+  private boolean isFarOverLimit;
 
   MemoryManager(SharedCache cache, long cacheBytes) {
     this.cache = cache;
@@ -54,9 +58,9 @@ final class MemoryManager {
     return List.copyOf(stores);
   }
 
-  /** A store within its share stays writable, so one that cannot spill blocks no other. */
+  /** A store within its share stays writable longer, so one that cannot spill blocks no other. */
   boolean isWritable(CachedTaskStore store) {
-    return !isOverLimit || store.getPinnedBytes() <= getShareBytes();
+    return !isOverLimit || (!isFarOverLimit && isWithinShare(store));
   }
 
   /** Returns whether writers wait for flushes. */
@@ -101,9 +105,10 @@ final class MemoryManager {
       pinnedBytes += store.getPinnedBytes();
     }
     isOverLimit = pinnedBytes > maxPinnedBytes;
+    isFarOverLimit = pinnedBytes > maxPinnedBytes + MAX_EXCESS_PINNED_BYTES;
     if (isOverLimit) {
       stores.stream()
-          .filter(store -> !isWritable(store))
+          .filter(store -> !isWithinShare(store))
           .forEach(store -> store.evictIfOptional("its changes exceed its share of the cache"));
     }
     stores.forEach(CachedTaskStore::wakeWriters);
@@ -130,6 +135,10 @@ final class MemoryManager {
       }
       selected.spill();
     }
+  }
+
+  private boolean isWithinShare(CachedTaskStore store) {
+    return store.getPinnedBytes() <= getShareBytes();
   }
 
   private long getShareBytes() {

@@ -13,6 +13,7 @@ import dev.ebb.state.TaskStore;
 import dev.ebb.state.engine.TestCluster.Node;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
@@ -89,6 +90,25 @@ final class CacheTest {
     client.store.commit();
     client.awaitWritable();
     assertThat(client.get(encodeKey(0))).isEqualTo(value);
+  }
+
+  @Test
+  void boundsTheLargeWritesOfStoresThatWereWithinTheirShares() {
+    Bytes value = createValue(0, 8 << 20);
+    List<TaskStore> stores =
+        IntStream.range(0, 24)
+            .mapToObj(shard -> node.open(new TaskId(2, shard), List.of()).store)
+            .toList();
+
+    for (TaskStore store : stores) {
+      if (store.isWritable()) {
+        store.put(encodeKey(0), value.array(), 0, value.length());
+        store.commit();
+      }
+    }
+
+    assertThat(node.engine.getCachedBytes()).isLessThan(160 << 20);
+    client.awaitWritable();
   }
 
   @Test

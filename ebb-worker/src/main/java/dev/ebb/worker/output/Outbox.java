@@ -178,6 +178,11 @@ public final class Outbox {
     return downstreamBytes + bytesByChain[task.chain()];
   }
 
+  /** Returns the size of the slices for other chains. */
+  public long getDownstreamBytes() {
+    return downstreamBytes;
+  }
+
   public boolean blocksIngress() {
     return bytesByChain[task.chain()] >= limitBytes.getAsLong();
   }

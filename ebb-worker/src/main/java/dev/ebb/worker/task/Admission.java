@@ -20,6 +20,7 @@ final class Admission {
   private final Inbox inbox;
   private final InputSpill spill;
   private final Outbox outbox;
+  private final TaskQueues queues;
   private final TaskStore store;
   private final TaskCalls calls;
   private final BacklogLimit backlogLimit;
@@ -36,6 +37,7 @@ final class Admission {
       Inbox inbox,
       InputSpill spill,
       Outbox outbox,
+      TaskQueues queues,
       TaskStore store,
       TaskCalls calls,
       BacklogLimit backlogLimit) {
@@ -46,6 +48,7 @@ final class Admission {
     this.inbox = inbox;
     this.spill = spill;
     this.outbox = outbox;
+    this.queues = queues;
     this.store = store;
     this.calls = calls;
     this.backlogLimit = backlogLimit;
@@ -68,6 +71,7 @@ final class Admission {
    */
   boolean hasCapacity() {
     return canOpenBlock()
+        && queues.allowsInput()
         && !isAwaitingUploads()
         && (!(isFinishingWork() || isAwaitingCalls()) || outbox.blocksIngress());
   }
@@ -113,8 +117,9 @@ final class Admission {
   }
 
   boolean isIngressQueueFull() {
-    return services.metrics().isSaturated()
-        && backlogLimit.isIngressLimitReachedBy(inbox.getRecordCount());
+    return !queues.allowsIngress()
+        || (services.metrics().isSaturated()
+            && backlogLimit.isIngressLimitReachedBy(inbox.getRecordCount()));
   }
 
   /** Small records can write much, and throttled senders offer all that they have at once. */
@@ -140,6 +145,7 @@ final class Admission {
     positions.advance(input);
     admittedBytes += input.payload().length();
     inbox.add(input, nowMs);
+    queues.updateSizes();
   }
 
   /** Returns the bytes admitted since the last call. */

@@ -86,6 +86,11 @@ final class BlockRunner {
     return services.loop().getNanoTime() - blockStartNanos;
   }
 
+  /** Returns about how much of the heap the records and outputs of the current block take. */
+  long estimateHeldBytes() {
+    return reader == null ? 0 : executor.estimateHeldBytes();
+  }
+
   boolean isWaitingForStore() {
     return isWaitingForStore;
   }

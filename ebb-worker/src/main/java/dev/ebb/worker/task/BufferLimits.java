@@ -19,6 +19,10 @@ public final class BufferLimits {
 
   private static final int MIN_TASK_PRODUCER_COUNT = 16;
 
+  private final QueueBudget inboxBudget = new QueueBudget(64 << 20);
+  private final QueueBudget outboxBudget = new QueueBudget(96 << 20);
+  private final QueueBudget forwardingBudget = new QueueBudget(48 << 20);
+  private final BlockBudget blockBudget = new BlockBudget(96 << 20);
   private final ReplayBudget replayBudget = new ReplayBudget();
   private final SampleBudget sampleBudget = new SampleBudget();
   private long inboxBytes = MAX_INBOX_BYTES;
@@ -37,6 +41,22 @@ public final class BufferLimits {
             WORKER_BLOCK_OUTPUT_BYTES / shareCount,
             (int) MIN_TASK_BYTES,
             BoundedOutput.MAX_BLOCK_BYTES);
+  }
+
+  QueueBudget getInboxBudget() {
+    return inboxBudget;
+  }
+
+  QueueBudget getOutboxBudget() {
+    return outboxBudget;
+  }
+
+  QueueBudget getForwardingBudget() {
+    return forwardingBudget;
+  }
+
+  BlockBudget getBlockBudget() {
+    return blockBudget;
   }
 
   ReplayBudget getReplayBudget() {

@@ -57,6 +57,7 @@ public final class Task implements AdmittingTask {
   private final BacklogLimit backlogLimit = new BacklogLimit();
   private final Admission admission;
   private final Outbox outbox;
+  private final TaskQueues queues;
   private final TaskOutputs outputs;
   private final ChangelogRecorder changelog;
   private final TableFlusher tableFlusher;
@@ -107,6 +108,9 @@ public final class Task implements AdmittingTask {
             services.limits()::getOutboxBytes,
             services.onChannelReady(),
             this::advance);
+    queues =
+        new TaskQueues(
+            services.limits(), id.chain(), inbox, outbox, () -> isServing() && !isHalted(), this::scheduleIfRunnable);
     outputs = new TaskOutputs(id, services, tracer, state, outbox, snapshot);
     changelog = new ChangelogRecorder(state, outputs);
     callGuard = new CallGuard(services.loop()::runOnLargeStack);
@@ -117,7 +121,7 @@ public final class Task implements AdmittingTask {
 
     admission =
         new Admission(
-            this, services, lifecycle, positions, inbox, spill, outbox, store, calls, backlogLimit);
+            this, services, lifecycle, positions, inbox, spill, outbox, queues, store, calls, backlogLimit);
     boolean hasQueueTable = BoundedOutput.hasQueueTable(snapshot.tableNames());
     admission.setPendingWork(hasQueueTable, hasQueueTable);
     rowRequests = new RowRequestInputs(services, id.chain());
@@ -136,7 +140,7 @@ public final class Task implements AdmittingTask {
             callGuard,
             this::scheduleExecution,
             () -> binding.recordAcceptedLoss(services.loop().getWallTimeMs()));
-    execution = new TaskExecution(this, services, state, inbox, outbox, binding);
+    execution = new TaskExecution(this, services, state, inbox, outbox, queues, binding);
     watermarks =
         new TaskWatermarks(
             new WatermarkPublisher(outbox, services.loop()::getNanoTime),
@@ -301,6 +305,7 @@ public final class Task implements AdmittingTask {
   /** Prepares for a group commit: retries waiting batches, and logs the time if a timer is due. */
   void tick(long nowMs) {
     wakeUp();
+    queues.updateSizes();
     limitResidentProducers(nowMs);
     ingress.advance();
     calls.advance();
@@ -316,7 +321,7 @@ public final class Task implements AdmittingTask {
       recordAvailability(taskTimeMs);
     }
     if (next != null) {
-      if (outbox.blocksProcessing() || spill.isActive()) {
+      if (queues.blocksProcessing() || spill.isActive()) {
         replay.finishBefore(next);
       }
       if (isRunning()) {
@@ -533,6 +538,7 @@ public final class Task implements AdmittingTask {
     ingress.redirectAll();
     ingress.getForwardedProducers().close();
     execution.close();
+    queues.close();
     calls.close();
     outputs.close();
     getStore().close();
@@ -572,7 +578,7 @@ public final class Task implements AdmittingTask {
             inbox.countBacklogRecords(),
             getStore().getStateBytes(),
             getStore().getCachedBytes(),
-            outbox.blocksProcessing(),
+            queues.blocksProcessing(),
             outputs.countDeadLetters(),
             binding.takeProgress(services.loop().getWallTimeMs(), outputs.takeProgress()),
             getStore().estimateFootprint());
@@ -729,6 +735,7 @@ public final class Task implements AdmittingTask {
 
   @Override
   public void advance() {
+    queues.updateSizes();
     loadSpilledBlocks();
     ingress.advance();
     execution.scheduleIfRunnable();
@@ -794,6 +801,8 @@ public final class Task implements AdmittingTask {
     }
     callGuard.finishBlock();
     inbox.removeProcessed();
+    queues.onBlockFinished();
+    queues.updateSizes();
     if (spill.isActive()) {
       callGuard.extendSearch(); // A producer's retry of the failed record follows the spill.
       loadSpilledBlocks();

@@ -27,6 +27,8 @@ final class TaskExecution implements ScheduledTask {
   private final TaskState state;
   private final Inbox inbox;
   private final Outbox outbox;
+  private final TaskQueues queues;
+  private final BlockBudget.Account heldRecords;
   private final LongSupplier outboxLimitBytes;
   private final Replay replay;
   private final ExecutorBinding binding;
@@ -44,14 +46,17 @@ final class TaskExecution implements ScheduledTask {
       TaskState state,
       Inbox inbox,
       Outbox outbox,
+      TaskQueues queues,
       ExecutorBinding binding) {
     this.task = task;
     this.state = state;
     this.inbox = inbox;
     this.outbox = outbox;
+    this.queues = queues;
     this.binding = binding;
     scheduler = services.scheduler();
     outboxLimitBytes = services.limits()::getOutboxBytes;
+    heldRecords = services.limits().getBlockBudget().openAccount(this::hasRunnableBlock, this::scheduleIfRunnable);
     replay = task.getReplay();
     sample = services.limits().getSampleBudget().createSlot();
     version = services.versions().getLayout().version();
@@ -132,6 +137,7 @@ final class TaskExecution implements ScheduledTask {
     }
     finishedBlockCount++;
     blockExecutionNanos = 0;
+    heldRecords.setHeldBytes(0);
     runner.finishBlock();
   }
 
@@ -192,11 +198,10 @@ final class TaskExecution implements ScheduledTask {
     while (canProcess()) {
       runStep(shouldYield);
       if (shouldYield.getAsBoolean() || hadSealedBlock != hasSealedBlock()) {
-        scheduleIfRunnable();
         break;
       }
     }
-    replay.advance();
+    endTurn();
   }
 
   @Override
@@ -211,11 +216,10 @@ final class TaskExecution implements ScheduledTask {
 
   @Override
   public void continueOnLoop(StepOutcome outcome) {
-    if (canProcess()) {
+    if (hasRunnableBlock()) {
       runner.handleOutcome(outcome);
     }
-    scheduleIfRunnable();
-    replay.advance();
+    endTurn();
   }
 
   @Override
@@ -237,6 +241,7 @@ final class TaskExecution implements ScheduledTask {
   void close() {
     setLeaving(false);
     runner.releaseReplayBudget();
+    heldRecords.setHeldBytes(0);
     sample.clear();
   }
 
@@ -245,6 +250,12 @@ final class TaskExecution implements ScheduledTask {
     if (canProcess()) {
       scheduler.schedule(this);
     }
+  }
+
+  private void endTurn() {
+    heldRecords.setHeldBytes(task.isClosed() || task.isStopped() ? 0 : runner.estimateHeldBytes());
+    scheduleIfRunnable();
+    replay.advance();
   }
 
   private void runStep(BooleanSupplier shouldYield) {
@@ -285,6 +296,15 @@ final class TaskExecution implements ScheduledTask {
   }
 
   boolean canProcess() {
+    boolean isInBlock = !runner.isBetweenBlocks();
+    // A task that holds records must not wait for later chains, which may wait for that memory.
+    return hasRunnableBlock()
+        && (heldRecords.isHolder() || queues.requestStep(isInBlock))
+        && heldRecords.requestStep(isInBlock);
+  }
+
+  /** Like {@link #canProcess}, without regard to the worker's budgets. */
+  private boolean hasRunnableBlock() {
     Block block = inbox.peekUnprocessed();
     if (block == null
         || !runner.hasWork()

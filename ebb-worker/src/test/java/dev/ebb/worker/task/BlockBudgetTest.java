@@ -1,0 +1,39 @@
+package dev.ebb.worker.task;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class BlockBudgetTest {
+  private static final long MAX_BYTES = 10 << 20;
+
+  private final BlockBudget budget = new BlockBudget(MAX_BYTES);
+  private boolean isFirstRunnable = true;
+  private int wakeCount;
+  private final BlockBudget.Account first = budget.openAccount(() -> isFirstRunnable, () -> {});
+  private final BlockBudget.Account second = budget.openAccount(() -> true, () -> wakeCount++);
+
+  @Test
+  void continuesOnlyTheOldestBlockUntilItEnds() {
+    first.setHeldBytes(MAX_BYTES);
+
+    assertThat(first.requestStep(/* isInBlock= */ true)).isTrue();
+    assertThat(second.requestStep(/* isInBlock= */ true)).isFalse();
+
+    first.setHeldBytes(0);
+    assertThat(wakeCount).isOne();
+    assertThat(second.requestStep(/* isInBlock= */ false)).isTrue();
+  }
+
+  @Test
+  void continuesOtherBlocksDuringAReadUpToTwiceTheBudget() {
+    isFirstRunnable = false;
+    first.setHeldBytes(MAX_BYTES);
+
+    assertThat(second.requestStep(/* isInBlock= */ false)).isFalse();
+    assertThat(second.requestStep(/* isInBlock= */ true)).isTrue();
+
+    second.setHeldBytes(MAX_BYTES);
+    assertThat(second.requestStep(/* isInBlock= */ true)).isFalse();
+  }
+}
