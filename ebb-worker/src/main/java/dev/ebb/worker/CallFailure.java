@@ -68,7 +68,8 @@ record CallFailure(
     if (call == null) {
       return new Command.RecordCrash(task, worker, describeError(worker));
     }
-    var record = new FailedRecord(call.position(), call.toString(), reason, isReplayed);
+    var record =
+        new FailedRecord(call.position(), call.toString(), reason, isReplayed, call.isKeyed());
     return new Command.RecordFailedCall(
         task, worker, describeError(worker), record, action, recordsToSkip);
   }

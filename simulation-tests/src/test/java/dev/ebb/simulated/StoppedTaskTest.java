@@ -13,6 +13,7 @@ import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.metadata.Ownership;
 import dev.ebb.cluster.metadata.RecoveryOverride;
 import dev.ebb.coordinator.OperatorRequest;
+import dev.ebb.runtime.keyed.ShardSelector;
 import dev.ebb.runtime.operator.DeadLetterState;
 import dev.ebb.runtime.operator.RedriveHeader;
 import dev.ebb.simulated.cluster.ClusterConfig;
@@ -27,6 +28,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A task that a record has stopped spills its inputs, and all other keys continue. */
 class StoppedTaskTest {
@@ -122,17 +124,73 @@ class StoppedTaskTest {
   }
 
   @Test
-  void acceptsTheRecordsOfAStoppedSourceTaskAtOtherPartitions() {
+  void refusesOnlyTheRecordsThatAStoppedSourceTaskWouldHaveToForward() {
     startAndStopTask(createPipeline(/* failsInSource= */ true));
     long firstNumber = client.getNextNumber() + 250;
     simulation.runFor(Duration.ofSeconds(30));
 
-    assertThat(client.acknowledged.subSet(firstNumber, firstNumber + 300 * SHARD_COUNT))
-        .hasSize(300 * (SHARD_COUNT - 1))
-        .anyMatch(this::hasFailingKey)
-        .noneMatch(number -> number % SHARD_COUNT == stoppedTask.shard());
+    long endNumber = firstNumber + 300 * SHARD_COUNT;
+    assertThat(client.acknowledged.subSet(firstNumber, endNumber))
+        .anyMatch(number -> hasFailingKey(number) && isAtStoppedPartition(number))
+        .containsExactlyElementsOf(
+            LongStream.range(firstNumber, endNumber)
+                .filter(number -> !isAtStoppedPartition(number) || hasKeyOfStoppedTask(number))
+                .boxed()
+                .toList());
+    crashOwner();
+    simulation.runFor(Duration.ofSeconds(10));
     applyRepair(Repair.SKIP);
     verifyResults(Repair.SKIP);
+    assertThat(
+            client.listReceived("results", firstNumber).stream()
+                .filter(number -> number < endNumber && hasFailingKey(number)))
+        .isSorted();
+  }
+
+  @Test
+  void refusesAllBatchesOfASourceTaskThatHasStoppedBeforeItsKey() {
+    var pipeline = new Pipeline();
+    pipeline
+        .readFrom("numbers")
+        .map("check", message -> checkNumber(padNumber(message)), Codecs.LONG)
+        .keyBy(StoppedTaskTest::getKey, KeyType.LONG)
+        .filter("forward", _ -> true)
+        .sinkTo("results", NumberClient::toMessage);
+    startAndStopTask(pipeline);
+    long firstNumber = client.getNextNumber() + 250;
+    simulation.runFor(Duration.ofSeconds(15));
+
+    assertThat(client.acknowledged.subSet(firstNumber, firstNumber + 100 * SHARD_COUNT))
+        .hasSize(100 * (SHARD_COUNT - 1))
+        .noneMatch(this::isAtStoppedPartition);
+    assertThat(getOwnership().faults().crashCount()).isEqualTo(2);
+    applyRepair(Repair.SKIP);
+    verifyResults(Repair.SKIP);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A task that has failed in a replay is not loaded, and so cannot spill",
+      withExceptions = AssertionError.class)
+  void acknowledgesInputsAfterATaskHasFailedInItsReplay() {
+    isBroken = false;
+    cluster =
+        new SimulatedCluster(
+            simulation, CONFIG.withoutStandbys(), createPipeline(/* failsInSource= */ true));
+    client = new NumberClient(cluster);
+    simulation.getObjectStore().setAvailable(false); // So that no checkpoint covers the record.
+    cluster.waitUntil(
+        "the record is processed", () -> !client.listReceived("results", 200).isEmpty());
+    isBroken = true;
+    stoppedTask = new TaskId(0, selectShard(FAILING_NUMBER));
+    crashOwner();
+    simulation.getObjectStore().setAvailable(true);
+    cluster.waitForStatus("the task stops", status -> status.tasks().stopped() == 1);
+
+    long firstNumber = client.getNextNumber() + 250;
+    simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(client.acknowledged.tailSet(firstNumber)).anyMatch(this::hasFailingKey);
   }
 
   @Test
@@ -252,6 +310,18 @@ class StoppedTaskTest {
 
   private Ownership getOwnership() {
     return cluster.readMetadata().getOwnerships().getRecord(stoppedTask);
+  }
+
+  private boolean isAtStoppedPartition(long number) {
+    return number % SHARD_COUNT == stoppedTask.shard();
+  }
+
+  private boolean hasKeyOfStoppedTask(long number) {
+    return selectShard(number) == stoppedTask.shard();
+  }
+
+  private static int selectShard(long number) {
+    return new ShardSelector().selectShard(KeyType.LONG, getKey(number), SHARD_COUNT);
   }
 
   private boolean hasFailingKey(long number) {

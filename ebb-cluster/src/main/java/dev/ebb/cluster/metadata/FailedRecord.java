@@ -12,6 +12,11 @@ import org.jspecify.annotations.Nullable;
  * @param call the stage and the key; null only in what an earlier release stored
  * @param reason the text for its dead letter
  * @param isReplayed whether an earlier owner had completed the block
+ * @param isKeyed whether the record is known to have passed a {@code keyBy}
  */
 public record FailedRecord(
-    long position, @Nullable String call, String reason, @Since(Revision.V4) boolean isReplayed) {}
+    long position,
+    @Nullable String call,
+    String reason,
+    @Since(Revision.V4) boolean isReplayed,
+    @Since(Revision.V5) boolean isKeyed) {}

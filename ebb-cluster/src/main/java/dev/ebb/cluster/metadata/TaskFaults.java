@@ -40,6 +40,11 @@ public record TaskFaults(
         || (failedRecord != null && !failedRecord.isReplayed() && waiver == RecoveryOverride.NONE);
   }
 
+  /** Returns whether the stages before the task's first key are known not to be at fault. */
+  public boolean hasFailedAfterFirstKey() {
+    return failedRecord != null && failedRecord.isKeyed();
+  }
+
   /** Returns the status of a task that has reached the crash limit. */
   public String describeStop() {
     return "stopped until "

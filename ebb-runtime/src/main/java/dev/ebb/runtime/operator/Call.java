@@ -7,9 +7,10 @@ import org.jspecify.annotations.Nullable;
  * One call of user code.
  *
  * @param position names the call in every retry; see {@link RecordPositions}
- * @param keyText the start of the key's text form, or null if the call has no key
+ * @param keyText the start of the key's text form, or that of the message's key, or null
+ * @param isKeyed whether the record has passed a {@code keyBy}
  */
-public record Call(String stageName, @Nullable String keyText, long position) {
+public record Call(String stageName, @Nullable String keyText, long position, boolean isKeyed) {
   static final int MAX_KEY_LENGTH = 200;
 
   /** Describes the call of {@code site} on the {@code record} at {@code recordPosition}. */
@@ -26,7 +27,8 @@ public record Call(String stageName, @Nullable String keyText, long position) {
     return new Call(
         stageName,
         shownKey == null ? null : UserCode.truncateText(shownKey, MAX_KEY_LENGTH),
-        RecordPositions.derivePosition(recordPosition, site.getSiteId()));
+        RecordPositions.derivePosition(recordPosition, site.getSiteId()),
+        keyText != null);
   }
 
   @Override

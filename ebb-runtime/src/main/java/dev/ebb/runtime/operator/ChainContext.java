@@ -74,6 +74,12 @@ final class ChainContext {
   /** Receives each key that a selector returns, with the selector's edge. */
   @Nullable BiConsumer<Edge, Object> keyObserver;
 
+  /** Whether a record is dropped once {@link #keyObserver} has seen its key. */
+  boolean stopsAtKeys;
+
+  /** Whether a call has ended early, or has read what another run of it would find different. */
+  boolean hasUnrepeatableCall;
+
   @Nullable TracedTimers tracedTimers;
 
   final OriginPaths originPaths;
@@ -224,6 +230,7 @@ final class ChainContext {
       throw overflow;
     }
     site.abortCall();
+    hasUnrepeatableCall = true;
     if (!isSpeculative) {
       // The retry may run on another thread, which lacks this one's scoped values.
       guard.retryCall(

@@ -92,7 +92,7 @@ public final class ChainExecutor {
         List.of());
   }
 
-  private ChainExecutor(ChainContext chain, List<CombineBuffer> combineBuffers) {
+  ChainExecutor(ChainContext chain, List<CombineBuffer> combineBuffers) {
     this.chain = chain;
     decoder = chain.state.getBuffers().createDecoder();
     operatorsByStage = chain.operatorsByStage;

@@ -432,6 +432,7 @@ abstract class Operator implements Context<Object>, CallSite {
 
   @Override
   public final long getTimeMs() {
+    chain.hasUnrepeatableCall = true;
     return chain.timeMs;
   }
 
@@ -453,6 +454,7 @@ abstract class Operator implements Context<Object>, CallSite {
   @Override
   public final RandomGenerator getRandom() {
     if (random == null) {
+      chain.hasUnrepeatableCall = true;
       long seed = 0;
       for (long part :
           new long[] {
@@ -504,6 +506,7 @@ abstract class Operator implements Context<Object>, CallSite {
       abortCall();
       if (chain.isSpeculative) {
         hasSpeculationMissed = true;
+        chain.hasUnrepeatableCall = true;
       } else {
         if ((hasMissedInBatch || hasSpeculationMissed)
             && canUndoCalls()

@@ -138,7 +138,8 @@ final class OutputPort {
   long estimateHeldBytes(HeldRecordSizes sizes) {
     return size == 0 || routers.isEmpty()
         ? 0
-        : sizes.estimateBytes(size, index -> records[index], _ -> routers.getFirst().getEdge().id());
+        : sizes.estimateBytes(
+            size, index -> records[index], _ -> routers.getFirst().getEdge().id());
   }
 
   /** Returns the sampled index that follows the sampled {@code index}. */

@@ -238,6 +238,9 @@ final class Partitioner implements CallSite {
     Object key = keySelector == null ? chain.findKey(keyIndex) : keySelector.apply(record);
     Objects.requireNonNull(key, "the key is null");
     chain.reportKey(edge, key);
+    if (chain.stopsAtKeys) {
+      return;
+    }
     if (legacyKeyCheck != null) {
       legacyKeyCheck.accept(record, key);
     }

@@ -13,8 +13,8 @@ import dev.ebb.state.TaskStore;
 import dev.ebb.state.engine.TestCluster.Node;
 import java.time.Duration;
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 final class CacheTest {

@@ -395,7 +395,7 @@ final class TaskRecovery implements AutoCloseable {
       task.getCallGuard().addRecordsToSkip(faults.recordsToSkip());
     }
     if (faults.isCrashLimitReached()) {
-      task.haltProcessing(faults.describeStop());
+      task.haltProcessing(faults.describeStop(), faults.hasFailedAfterFirstKey());
     }
     loadedTask = task;
     loadMs = getElapsedMs();

@@ -10,6 +10,7 @@ import dev.ebb.worker.input.Inbox;
 import dev.ebb.worker.input.InputPositions;
 import dev.ebb.worker.input.ProducerTable;
 import dev.ebb.worker.output.Outbox;
+import dev.ebb.worker.task.SpillKeyCheck.Verdict;
 import dev.ebb.worker.topic.ProduceResult;
 import dev.ebb.worker.topic.ProducerBatch;
 import dev.ebb.worker.topic.SourcePayload;
@@ -59,6 +60,7 @@ final class Ingress {
   private final TaskLifecycle lifecycle;
   private final Admission admission;
   private final TableFlusher flusher;
+  private final SpillKeyCheck spillKeyCheck;
   private final ProducerTable producers;
   private final Inbox inbox;
   private final Outbox outbox;
@@ -68,6 +70,10 @@ final class Ingress {
   private final ArrayDeque<Request> waiting = new ArrayDeque<>();
   private final ArrayDeque<Unprocessed> unprocessed = new ArrayDeque<>();
   private final ArrayDeque<InTransit> inTransit = new ArrayDeque<>();
+
+  /** The batches of a halted task, which are acknowledged once they are durable. */
+  private final ArrayDeque<Request> spilled = new ArrayDeque<>();
+
   private final DuplicateBatches duplicates = new DuplicateBatches();
   private final long creationNanos;
 
@@ -88,6 +94,7 @@ final class Ingress {
       TaskLifecycle lifecycle,
       Admission admission,
       TableFlusher flusher,
+      SpillKeyCheck spillKeyCheck,
       InputPositions positions,
       Inbox inbox,
       Outbox outbox,
@@ -97,6 +104,7 @@ final class Ingress {
     this.lifecycle = lifecycle;
     this.admission = admission;
     this.flusher = flusher;
+    this.spillKeyCheck = spillKeyCheck;
     producers = positions.getProducers();
     this.inbox = inbox;
     this.outbox = outbox;
@@ -130,11 +138,15 @@ final class Ingress {
   /** Moves each batch on as far as the task's progress allows. */
   void advance() {
     while (!waiting.isEmpty()) {
-      boolean canAdmit = canAdmitBatch();
+      Verdict verdict = checkKeysIfSpilling(waiting.getFirst());
+      if (verdict == Verdict.PENDING) {
+        break;
+      }
+      boolean canAdmit = verdict == Verdict.OWN_KEYS && hasCapacity();
       if (canAdmit && tryAdmitFirst()) {
         continue;
       }
-      if (!admission.isSpilling() && getAgeNanos(waiting.getFirst()) <= MAX_WAIT_NANOS) {
+      if (verdict == Verdict.OWN_KEYS && getAgeNanos(waiting.getFirst()) <= MAX_WAIT_NANOS) {
         if (!canAdmit) {
           lastBlockedNanos = services.loop().getNanoTime();
         }
@@ -142,6 +154,9 @@ final class Ingress {
       }
       recordRefusal(waiting.getFirst());
       answer(waiting.removeFirst(), new ProduceResult.Refused());
+    }
+    if (waiting.isEmpty()) {
+      spillKeyCheck.finishBatch();
     }
     flusher.answerRequests();
     boolean canMarkRows = flusher.canMarkRows();
@@ -172,21 +187,34 @@ final class Ingress {
   }
 
   boolean isEmpty() {
-    return waiting.isEmpty() && unprocessed.isEmpty() && inTransit.isEmpty();
+    return waiting.isEmpty() && unprocessed.isEmpty() && inTransit.isEmpty() && spilled.isEmpty();
   }
 
-  /** A spilled batch could not be acknowledged, since its records' keys are not known yet. */
+  /** Returns whether any batch would be admitted. A task that spills admits only some. */
   boolean canAdmitBatch() {
+    return !admission.isSpilling() && hasCapacity();
+  }
+
+  private Verdict checkKeysIfSpilling(Request request) {
+    if (!admission.isSpilling()) {
+      return Verdict.OWN_KEYS; // The task forwards the others before it answers.
+    }
+    return request.isFromOrdinaryProducer()
+        ? spillKeyCheck.pollVerdict(request.input)
+        : Verdict.REFUSED;
+  }
+
+  private boolean hasCapacity() {
     return admission.hasCapacity()
         && !admission.isIngressQueueFull()
-        && !admission.isSpilling()
         && !outbox.blocksIngress()
         && !flusher.isAwaitingTable();
   }
 
   /** Sends all producers to the next owner, which recognizes the batches that were admitted. */
   void redirectAll() {
-    var requests = new ArrayList<Request>();
+    var requests = new ArrayList<>(spilled);
+    spilled.clear();
     inTransit.forEach(batch -> requests.add(batch.request));
     unprocessed.forEach(batch -> requests.add(batch.request));
     requests.addAll(waiting);
@@ -285,6 +313,10 @@ final class Ingress {
       request.callback.accept(result);
       return;
     }
+    if (admission.isSpilling()) {
+      admitToSpill(request, verdict, result);
+      return;
+    }
     if (verdict == ProducerTable.Verdict.DUPLICATE
         && duplicates.tryAddDuplicate(result, request.callback)) {
       return;
@@ -299,6 +331,22 @@ final class Ingress {
     if (earlyRoundCount < EARLY_ROUND_COUNT && unprocessed.size() == 1) {
       earlyRoundCount++;
       services.loop().schedule(Duration.ZERO, this::startRoundIfRunning);
+    }
+  }
+
+  /** Its answer covers no earlier batch, which may have records that are still to be forwarded. */
+  private void admitToSpill(Request request, ProducerTable.Verdict verdict, ProduceResult result) {
+    if (verdict == ProducerTable.Verdict.NEXT) {
+      admission.admitBatch(request.input);
+      measureBatch(request.input);
+    }
+    spilled.add(request);
+    services.groupCommit().whenBatchesDurable(() -> answerFirstSpilled(result));
+  }
+
+  private void answerFirstSpilled(ProduceResult result) {
+    if (!spilled.isEmpty()) { // A closed task has redirected them.
+      answer(spilled.removeFirst(), result);
     }
   }
 

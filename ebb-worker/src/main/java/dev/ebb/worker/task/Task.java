@@ -30,6 +30,7 @@ import dev.ebb.worker.trace.TaskTracer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -62,6 +63,7 @@ public final class Task implements AdmittingTask {
   private final ChangelogRecorder changelog;
   private final TableFlusher tableFlusher;
   private final RowRequestInputs rowRequests;
+  private final SpillKeyCheck spillKeyCheck;
   private final Ingress ingress;
   private final CallGuard callGuard;
   private final TaskExternalValues externalValues;
@@ -110,7 +112,12 @@ public final class Task implements AdmittingTask {
             this::advance);
     queues =
         new TaskQueues(
-            services.limits(), id.chain(), inbox, outbox, () -> isServing() && !isHalted(), this::scheduleIfRunnable);
+            services.limits(),
+            id.chain(),
+            inbox,
+            outbox,
+            () -> isServing() && !isHalted(),
+            this::scheduleIfRunnable);
     outputs = new TaskOutputs(id, services, tracer, state, outbox, snapshot);
     changelog = new ChangelogRecorder(state, outputs);
     callGuard = new CallGuard(services.loop()::runOnLargeStack);
@@ -121,14 +128,34 @@ public final class Task implements AdmittingTask {
 
     admission =
         new Admission(
-            this, services, lifecycle, positions, inbox, spill, outbox, queues, store, calls, backlogLimit);
+            this,
+            services,
+            lifecycle,
+            positions,
+            inbox,
+            spill,
+            outbox,
+            queues,
+            store,
+            calls,
+            backlogLimit);
     boolean hasQueueTable = BoundedOutput.hasQueueTable(snapshot.tableNames());
     admission.setPendingWork(hasQueueTable, hasQueueTable);
     rowRequests = new RowRequestInputs(services, id.chain());
     tableFlusher = new TableFlusher(this, services, admission, inbox, outbox);
+    spillKeyCheck = new SpillKeyCheck(this, services);
     ingress =
         new Ingress(
-            services, lifecycle, admission, tableFlusher, positions, inbox, outbox, stalls, tracer);
+            services,
+            lifecycle,
+            admission,
+            tableFlusher,
+            spillKeyCheck,
+            positions,
+            inbox,
+            outbox,
+            stalls,
+            tracer);
 
     replay =
         new Replay(
@@ -216,7 +243,8 @@ public final class Task implements AdmittingTask {
    * Lets the task repeat what earlier owners have processed, and process nothing else. Call it
    * before the replay. See {@link InputSpill}.
    */
-  public void haltProcessing(String reason) {
+  public void haltProcessing(String reason, boolean hasFailedAfterFirstKey) {
+    spillKeyCheck.setEnabled(hasFailedAfterFirstKey);
     spill.setHaltReason(reason);
   }
 
@@ -224,6 +252,7 @@ public final class Task implements AdmittingTask {
   public void continueProcessing(List<FailedRecord> recordsToSkip) {
     callGuard.addRecordsToSkip(recordsToSkip);
     spill.setHaltReason(null);
+    spillKeyCheck.setEnabled(false);
     upgradeVersion();
     advance();
   }
@@ -722,6 +751,11 @@ public final class Task implements AdmittingTask {
     calls.advance();
     ingress.advance();
     sleepIfIdle(services.loop().getWallTimeMs());
+  }
+
+  /** See {@link TaskScheduler#tryRunExtraTurn}. */
+  boolean tryRunExtraTurn(Consumer<BooleanSupplier> steps) {
+    return services.scheduler().tryRunExtraTurn(execution, steps);
   }
 
   TaskTracer getTracer() {

@@ -56,7 +56,11 @@ final class TaskExecution implements ScheduledTask {
     this.binding = binding;
     scheduler = services.scheduler();
     outboxLimitBytes = services.limits()::getOutboxBytes;
-    heldRecords = services.limits().getBlockBudget().openAccount(this::hasRunnableBlock, this::scheduleIfRunnable);
+    heldRecords =
+        services
+            .limits()
+            .getBlockBudget()
+            .openAccount(this::hasRunnableBlock, this::scheduleIfRunnable);
     replay = task.getReplay();
     sample = services.limits().getSampleBudget().createSlot();
     version = services.versions().getLayout().version();

@@ -23,7 +23,13 @@ final class TaskQueues {
    * @param countsInbox false while the task's inputs are a replay's, or wait for an operator
    * @param onRoom runs when a task that {@link #requestStep} has refused may ask again
    */
-  TaskQueues(BufferLimits limits, int chain, Inbox inbox, Outbox outbox, BooleanSupplier countsInbox, Runnable onRoom) {
+  TaskQueues(
+      BufferLimits limits,
+      int chain,
+      Inbox inbox,
+      Outbox outbox,
+      BooleanSupplier countsInbox,
+      Runnable onRoom) {
     this.countsInbox = countsInbox;
     this.inbox = inbox;
     this.outbox = outbox;
@@ -48,7 +54,9 @@ final class TaskQueues {
     return forwardedRecords.hasRoom();
   }
 
-  /** Returns whether the task's own outbox, or those of its chain together, keep it from a block. */
+  /**
+   * Returns whether the task's own outbox, or those of its chain together, keep it from a block.
+   */
   boolean blocksProcessing() {
     return outbox.blocksProcessing() || !outputs.hasRoom();
   }

@@ -6,6 +6,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -116,6 +117,16 @@ public final class TaskScheduler {
       servingStartNanos = busyStartNanos;
       loop.execute(this::runTimeSlice);
     }
+  }
+
+  /** Runs {@code steps} as one turn of {@code task}, and returns false if a task has crashed. */
+  boolean tryRunExtraTurn(ScheduledTask task, Consumer<BooleanSupplier> steps) {
+    long deadlineNanos = loop.getNanoTime() + TIME_SLICE_NANOS;
+    if (!hasCrashed) {
+      runOnLoop(task, () -> steps.accept(() -> loop.getNanoTime() - deadlineNanos >= 0));
+      task.scheduleIfRunnable();
+    }
+    return !hasCrashed;
   }
 
   /** Returns whether tasks have been runnable for most of a flush interval, without a break. */

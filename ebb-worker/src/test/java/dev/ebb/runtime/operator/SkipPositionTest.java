@@ -279,6 +279,10 @@ class SkipPositionTest {
     Call call = task.guard.findCall();
     requests.add(
         new FailedRecord(
-            call.position(), call.toString(), task.guard.qualifyReason("failed"), false));
+            call.position(),
+            call.toString(),
+            task.guard.qualifyReason("failed"),
+            false,
+            call.isKeyed()));
   }
 }
