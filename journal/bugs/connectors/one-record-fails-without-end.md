@@ -15,4 +15,4 @@
 
 **Tests.** `SinkLaneTest.namesARecordThatKeepsFailingAndSkipsItOnlyByItsId`, `JdbcSinkIT` and `HttpSinkTest`.
 
-**Limit.** A plugin's transactional sink must throw `RejectedRecordException` itself.
+Its longer list caused [a loss](allow-loss-skips-valid-records.md), whose fix also covers the failures that it still retried.

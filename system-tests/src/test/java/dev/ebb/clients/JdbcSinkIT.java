@@ -15,6 +15,7 @@ import dev.ebb.api.sink.SinkWriter;
 import dev.ebb.api.sink.TransactionalSink;
 import dev.ebb.api.sink.TransactionalSink.Position;
 import dev.ebb.benchmarks.cluster.FreePorts;
+import dev.ebb.connectors.common.TrialWriter;
 import dev.ebb.connectors.common.UnknownFailure;
 import dev.ebb.connectors.jdbc.JdbcSinkFactory;
 import java.io.IOException;
@@ -249,6 +250,42 @@ class JdbcSinkIT {
     assertThatThrownBy(() -> writeValues("{\"id\": 1}"))
         .isInstanceOf(RejectedRecordException.class)
         .hasCauseInstanceOf(UnknownFailure.class);
+  }
+
+  /** Updates still succeed, so an accepted record would not show that an insert is at fault. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE other ADD note text",
+        "ALTER TABLE audit ADD note text NOT NULL",
+        "SELECT setval('other_number_seq', 2147483647)"
+      })
+  void blamesNoRecordForAFaultyTriggerOrAnExhaustedSequence(String fault) throws Exception {
+    openTable("id int PRIMARY KEY, number serial");
+    database.executeSql(
+        """
+        DROP TABLE IF EXISTS audit; CREATE TABLE audit (LIKE other);
+        CREATE OR REPLACE FUNCTION audit_row() RETURNS trigger LANGUAGE plpgsql
+          AS $$BEGIN INSERT INTO audit SELECT NEW.*; RETURN NEW; END$$;
+        CREATE TRIGGER audit AFTER INSERT ON other FOR EACH ROW EXECUTE FUNCTION audit_row();
+        """
+            + fault);
+
+    assertThatThrownBy(() -> writeValues("{\"id\": 1}"))
+        .isInstanceOf(RejectedRecordException.class)
+        .hasCauseInstanceOf(UnknownFailure.class);
+  }
+
+  @Test
+  void triesARecordAgainstDeferredConstraintsAndStoresNothing() throws Exception {
+    openTable("id int PRIMARY KEY, parent int REFERENCES other DEFERRABLE INITIALLY DEFERRED");
+    var trials = (TrialWriter) writer;
+    trials.tryBatch(createBatch("{\"id\": 1}"));
+
+    assertThatThrownBy(() -> trials.tryBatch(createBatch("{\"id\": 2, \"parent\": 1}")))
+        .isInstanceOf(RejectedRecordException.class);
+    assertThat(database.executeSql("SELECT * FROM other")).isEmpty();
+    writeValues("{\"id\": 3}");
   }
 
   @Test
@@ -559,10 +596,14 @@ class JdbcSinkIT {
   }
 
   private void writeValues(String... values) throws Exception {
+    writer.writeBatches(List.of(createBatch(values)));
+    offset += values.length;
+  }
+
+  private SinkBatch createBatch(String... values) {
     List<Message> messages =
         Stream.of(values).map(value -> new Message(null, Bytes.encodeUtf8(value))).toList();
-    writer.writeBatches(List.of(new SinkBatch(0, offset, offset + values.length, messages)));
-    offset += values.length;
+    return new SinkBatch(0, offset, offset + values.length, messages);
   }
 
   private TransactionalSink createSink(String table) {

@@ -2,7 +2,7 @@ package dev.ebb.connectors.http;
 
 import dev.ebb.api.sink.RejectedRecordException;
 import dev.ebb.api.sink.SinkBatch;
-import dev.ebb.api.sink.SinkWriter;
+import dev.ebb.connectors.common.TrialWriter;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -19,7 +19,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 
 /** Sends one partition's requests, one after the other. */
-final class HttpSinkWriter implements SinkWriter {
+final class HttpSinkWriter implements TrialWriter {
   /** These concern the record. Any other, such as 401 or 404, would fail all records alike. */
   private static final Set<Integer> REJECTION_CODES = Set.of(400, 413, 422, 431);
 
@@ -54,6 +54,12 @@ final class HttpSinkWriter implements SinkWriter {
         sendRequest(requests.createRequest(batch, index));
       }
     }
+  }
+
+  @Override
+  public void tryBatch(SinkBatch batch)
+      throws RejectedRecordException, IOException, InterruptedException {
+    writeBatches(List.of(batch));
   }
 
   /** A request's own timeout would not cover the response's body. */

@@ -3,24 +3,33 @@ package dev.ebb.connectors.jdbc;
 import dev.ebb.api.Message;
 import dev.ebb.api.sink.RejectedRecordException;
 import dev.ebb.api.sink.SinkBatch;
-import dev.ebb.api.sink.SinkWriter;
+import dev.ebb.connectors.common.TrialWriter;
 import dev.ebb.connectors.common.UnknownFailure;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.postgresql.util.PSQLException;
 import org.postgresql.util.ServerErrorMessage;
 
 /** Writes rows and their offsets in one transaction. */
-final class JdbcSinkWriter implements SinkWriter {
+final class JdbcSinkWriter implements TrialWriter {
+  /** A data exception, other than an exhausted sequence, needs a value to fail on. */
+  private static final Pattern VALUE_STATE = Pattern.compile("22(?!00H)...");
+
   /**
-   * Data exceptions, violated constraints and check options, exceeded limits, a value for a
-   * generated column, a type's syntax error, and a trigger's exception.
+   * Violated constraints and check options, exceeded limits, a value for a generated column, a
+   * type's syntax error, and a trigger's exception. In a trigger's own statement, they concern its
+   * SQL or another table.
    */
-  private static final Pattern REJECTION_STATE =
-      Pattern.compile("(22|23|44|54)...|428C9|42601|P0001");
+  private static final Pattern ROW_STATE = Pattern.compile("(23|44|54)...|428C9|42601|P0001");
+
+  /** A line of an error's context that names a trigger's function, which has no parameters. */
+  private static final Pattern TRIGGER_FRAME = Pattern.compile("PL/.*\\S\\(\\)");
+
+  private static final String RAISE_ROUTINE = "exec_stmt_raise";
 
   /**
    * The state of the connection, the transaction, the server or the user's rights. PostgreSQL has
@@ -48,8 +57,30 @@ final class JdbcSinkWriter implements SinkWriter {
 
   @Override
   public void writeBatches(List<SinkBatch> batches) throws RejectedRecordException, IOException {
+    runTransaction(connection -> commitBatches(connection, batches));
+  }
+
+  @Override
+  public void tryBatch(SinkBatch batch) throws RejectedRecordException, IOException {
+    runTransaction(
+        connection -> {
+          ChangeScript script = sendRecords(connection, List.of(batch));
+          runRejectable(
+              () -> {
+                script.executeChanges(connection);
+                try (Statement statement = connection.createStatement()) {
+                  statement.execute("SET CONSTRAINTS ALL IMMEDIATE");
+                }
+              });
+          connection.rollback();
+          return script;
+        });
+  }
+
+  private void runTransaction(Database.Transaction<?, RejectedRecordException> transaction)
+      throws RejectedRecordException, IOException {
     try {
-      database.runTransaction(connection -> commitBatches(connection, batches));
+      database.runTransaction(transaction);
     } catch (SQLException e) {
       throw new IOException("cannot write to " + table.sqlName(), e);
     }
@@ -58,14 +89,7 @@ final class JdbcSinkWriter implements SinkWriter {
   /** The records come before any row's lock, which a worker that stalls amid them would keep. */
   private ChangeScript commitBatches(Connection connection, List<SinkBatch> batches)
       throws RejectedRecordException, SQLException, IOException {
-    TargetTable current = table.lockTable(connection);
-    var script = new ChangeScript(current);
-    for (SinkBatch batch : batches) {
-      for (Message message : batch.messages()) {
-        script.addChange(current.createChange(message));
-      }
-    }
-    runRejectable(() -> script.sendRecords(connection));
+    ChangeScript script = sendRecords(connection, batches);
     offsets.advanceOffsets(connection, batches);
     runRejectable(
         () -> {
@@ -75,12 +99,25 @@ final class JdbcSinkWriter implements SinkWriter {
     return script;
   }
 
+  private ChangeScript sendRecords(Connection connection, List<SinkBatch> batches)
+      throws RejectedRecordException, SQLException, IOException {
+    TargetTable current = table.lockTable(connection);
+    var script = new ChangeScript(current);
+    for (SinkBatch batch : batches) {
+      for (Message message : batch.messages()) {
+        script.addChange(current.createChange(message));
+      }
+    }
+    runRejectable(() -> script.sendRecords(connection));
+    return script;
+  }
+
   private static void runRejectable(Step step) throws RejectedRecordException, SQLException {
     try {
       step.run();
     } catch (SQLException e) {
       String state = String.valueOf(e.getSQLState());
-      if (REJECTION_STATE.matcher(state).matches() || violatesPolicy(e)) {
+      if (VALUE_STATE.matcher(state).matches() || concernsRow(e)) {
         throw new RejectedRecordException(String.valueOf(e.getMessage()), e);
       }
       if (TRANSIENT_STATE.matcher(state).matches()) {
@@ -90,9 +127,14 @@ final class JdbcSinkWriter implements SinkWriter {
     }
   }
 
-  private static boolean violatesPolicy(SQLException failure) {
+  private static boolean concernsRow(SQLException failure) {
     ServerErrorMessage error =
         failure instanceof PSQLException server ? server.getServerErrorMessage() : null;
-    return error != null && POLICY_ROUTINE.equals(error.getRoutine());
+    String routine = error == null ? null : error.getRoutine();
+    boolean isInTrigger =
+        error != null && TRIGGER_FRAME.matcher(String.valueOf(error.getWhere())).find();
+    return (!isInTrigger || RAISE_ROUTINE.equals(routine))
+        && (ROW_STATE.matcher(String.valueOf(failure.getSQLState())).matches()
+            || POLICY_ROUTINE.equals(routine));
   }
 }

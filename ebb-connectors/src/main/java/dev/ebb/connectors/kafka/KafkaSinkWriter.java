@@ -4,7 +4,7 @@ import dev.ebb.api.Message;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.sink.RejectedRecordException;
 import dev.ebb.api.sink.SinkBatch;
-import dev.ebb.api.sink.SinkWriter;
+import dev.ebb.connectors.common.TrialWriter;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
 
 /** Writes records to Kafka. Each transaction has records and their offsets in Ebb. */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed send makes the commit fail.
-final class KafkaSinkWriter implements SinkWriter {
+final class KafkaSinkWriter implements TrialWriter {
   private static final Logger LOG = LoggerFactory.getLogger(KafkaSinkWriter.class);
   private static final String TIMESTAMP_HEADER = "ebb-timestamp";
 
@@ -60,11 +60,30 @@ final class KafkaSinkWriter implements SinkWriter {
   @Override
   public void writeBatches(List<SinkBatch> batches)
       throws RejectedRecordException, IOException, InterruptedException {
+    runTransaction(batches, /* isTrial= */ false);
+  }
+
+  @Override
+  public void tryBatch(SinkBatch batch)
+      throws RejectedRecordException, IOException, InterruptedException {
+    runTransaction(List.of(batch), /* isTrial= */ true);
+  }
+
+  private void runTransaction(List<SinkBatch> batches, boolean isTrial)
+      throws RejectedRecordException, IOException, InterruptedException {
     var failures = new ConcurrentLinkedQueue<Exception>();
     try {
       producer.beginTransaction();
       sendBatches(batches, (_, failure) -> Optional.ofNullable(failure).ifPresent(failures::add));
-      producer.commitTransaction();
+      if (isTrial) {
+        producer.flush();
+        if (!failures.isEmpty()) {
+          throw new KafkaException(failures.peek());
+        }
+        producer.abortTransaction();
+      } else {
+        producer.commitTransaction();
+      }
     } catch (KafkaException failure) {
       if (findRejection(failure).isEmpty()) {
         producer.flush(); // The valid records of a rejected batch fail first, and unspecifically.
@@ -78,7 +97,7 @@ final class KafkaSinkWriter implements SinkWriter {
       if (!(rejection instanceof InvalidTimestampException && tryLimitTimestamps())) {
         throw new RejectedRecordException(String.valueOf(rejection.getMessage()), rejection);
       }
-      writeBatches(batches);
+      runTransaction(batches, isTrial);
     }
   }
 

@@ -13,6 +13,7 @@ import dev.ebb.connectors.common.Backoff;
 import dev.ebb.connectors.common.CoalescedAction;
 import dev.ebb.connectors.common.ConnectorException;
 import dev.ebb.connectors.common.ConnectorRuntime;
+import dev.ebb.connectors.common.TrialWriter;
 import dev.ebb.worker.topic.TopicService.TopicDescriptor;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -20,7 +21,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
@@ -304,6 +304,11 @@ final class SinkLane {
     }
     writtenPartitions = batches.keySet();
     batches.keySet().forEach(partition -> assigned.putLast(partition.getIndex(), partition));
+    var first = batches.entrySet().iterator().next();
+    if (first.getKey().isTrying() && current.writer instanceof TrialWriter writer) {
+      startTrial(writer, first.getKey(), first.getValue());
+      return;
+    }
     List<SinkBatch> written =
         batches.values().stream()
             .filter(batch -> isTransactional || !batch.messages().isEmpty())
@@ -316,7 +321,30 @@ final class SinkLane {
           return batches;
         },
         this::finishWrite,
-        failure -> failWrite(batches, failure));
+        failure -> failWrite(batches, failure, current.writer instanceof TrialWriter));
+  }
+
+  private void startTrial(TrialWriter writer, SinkPartition partition, SinkBatch batch) {
+    startCall(
+        () -> {
+          writer.tryBatch(batch);
+          return batch;
+        },
+        _ -> {
+          partition.recordAcceptedTrial();
+          copiedRecords += isTransactional ? 0 : 1;
+        },
+        failure -> {
+          if (failure instanceof RejectedRecordException) {
+            partition.recordRejectedTrial();
+          } else if (isTransactional) {
+            // It has stored nothing, and its record may fail in this way each time.
+            partition.recordRejectedTrial();
+            replaceWriter(failure);
+          } else {
+            recordFailure(failure);
+          }
+        });
   }
 
   private Map<SinkPartition, SinkBatch> collectBatches(Set<SinkPartition> claimed) {
@@ -346,23 +374,24 @@ final class SinkLane {
     problem = null;
   }
 
-  private void failWrite(Map<SinkPartition, SinkBatch> batches, Throwable failure) {
+  private void failWrite(
+      Map<SinkPartition, SinkBatch> batches, Throwable failure, boolean needsTrial) {
+    boolean isAlone = batches.size() == 1;
+    Problem cause = ConnectorException.toProblem(failure, Severity.RETRYING);
     if (failure instanceof RejectedRecordException rejection) {
       batches.forEach(
-          (partition, batch) -> partition.recordRejection(batch, batches.size() == 1, rejection));
+          (partition, batch) -> partition.recordRejection(batch, isAlone, rejection, needsTrial));
       problem = null;
     } else if (isTransactional) {
       limit.recordFailure();
+      batches.forEach((partition, batch) -> partition.recordFailure(batch, isAlone, cause));
       replaceWriter(failure);
     } else {
       // Such a write has one record.
       SinkPartition partition = batches.keySet().iterator().next();
-      if (!partition.trySkipRecord(/* isRejection= */ false)) {
+      if (!partition.trySkipRecord(/* isAtFault= */ false)) {
         recordFailure(failure);
-        Problem cause = Objects.requireNonNull(problem);
-        problem =
-            new Problem(
-                cause.severity(), "record " + partition.getNextRecordId() + ": " + cause.message());
+        problem = partition.nameRecord(cause);
       }
     }
   }

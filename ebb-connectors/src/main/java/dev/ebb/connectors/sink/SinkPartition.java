@@ -3,6 +3,7 @@ package dev.ebb.connectors.sink;
 import dev.ebb.api.Message;
 import dev.ebb.api.sink.RejectedRecordException;
 import dev.ebb.api.sink.SinkBatch;
+import dev.ebb.api.sink.TransactionalSink;
 import dev.ebb.cluster.catalog.ConnectorDefinition;
 import dev.ebb.cluster.catalog.SinkCursor;
 import dev.ebb.cluster.control.ConnectorReport.Problem;
@@ -13,12 +14,13 @@ import dev.ebb.worker.topic.FetchResult;
 import dev.ebb.worker.topic.TopicService.TopicDescriptor;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Reads one output partition for a sink, and narrows a rejected write down to its record. */
+/** Reads one output partition for a sink, and narrows a failed write down to its record. */
 final class SinkPartition {
   private static final Logger LOG = LoggerFactory.getLogger(SinkPartition.class);
   private static final Duration READ_RETRY_DELAY = Duration.ofMillis(20);
@@ -45,6 +47,17 @@ final class SinkPartition {
 
   /** Non-null while a fetch, a watch or a delay is pending. */
   private @Nullable Cancellable wait;
+
+  /** Non-null while the retry of a failed record is not due. Only trials run meanwhile. */
+  private @Nullable Cancellable retryDelay;
+
+  /** Non-null from a rejection that needs a trial until the target stores a record. */
+  private @Nullable TrialSearch search;
+
+  private boolean isTrying;
+
+  /** Whether the latest write has failed with an unknown outcome. */
+  private boolean hasFailed;
 
   /** A record before this offset may be rejected. */
   private long suspectEndOffset;
@@ -75,15 +88,26 @@ final class SinkPartition {
     return problem;
   }
 
-  /** Continues at {@code cursor}, and forgets all that was read. */
+  /** Returns whether the next batch is for a trial. */
+  boolean isTrying() {
+    return isTrying;
+  }
+
+  /**
+   * Continues at {@code cursor}, and forgets all that was read. Each failure replaces the writer,
+   * so what is known about the record at an unchanged offset stays.
+   */
   void seekTo(SinkCursor cursor) {
     cancelWait();
-    offset = cursor.offset();
-    isRejected = cursor.isRejected();
     records = List.of();
-    suspectEndOffset = 0;
-    skipsNextRecord = false;
-    problem = null;
+    if (cursor.offset() != offset) {
+      offset = cursor.offset();
+      suspectEndOffset = 0;
+      search = null;
+      cancelRetryDelay();
+      clearFailure();
+    }
+    isRejected = cursor.isRejected() || isRejected;
   }
 
   void cancelWait() {
@@ -97,7 +121,17 @@ final class SinkPartition {
    * Returns whether there are records to write. If not, {@code onReadable} runs once there may be.
    */
   boolean pollRecords(int maxBytes) {
-    if (wait == null && records.isEmpty()) {
+    if (isTrying && retryDelay == null) {
+      isTrying = false;
+      cancelWait();
+    }
+    if (retryDelay != null && !isTrying) {
+      return false;
+    }
+    if (isTrying && services.sink() instanceof TransactionalSink) {
+      getSearch().passDeletions();
+    }
+    if (wait == null && getNextRecords().isEmpty()) {
       var isCancelled = new AtomicBoolean();
       wait = () -> isCancelled.set(true);
       services
@@ -105,7 +139,7 @@ final class SinkPartition {
           .fetch(
               topic,
               index,
-              offset,
+              isTrying ? getSearch().getNextOffset() : offset,
               maxBytes,
               result -> {
                 if (!isCancelled.get()) {
@@ -114,17 +148,22 @@ final class SinkPartition {
                 }
               });
     }
-    return wait == null && !records.isEmpty();
+    return wait == null && !getNextRecords().isEmpty();
   }
 
   /** Returns whether the next write must have this partition alone. */
   boolean isSuspect() {
-    return offset < suspectEndOffset;
+    return offset < suspectEndOffset || (search != null && offset < search.getNextOffset());
   }
 
   /** Returns the next records for which {@code limit} has room, and at least one. */
   SinkBatch createBatch(WriteLimit limit) {
-    if (skipsNextRecord) {
+    if (isTrying) {
+      TrialSearch current = getSearch();
+      return new SinkBatch(
+          index, offset, current.getNextOffset() + 1, current.getRecords().subList(0, 1));
+    }
+    if (skipsNextRecord || isDeliveredByTrial()) {
       return new SinkBatch(index, offset, recordsOffset + 1, List.of());
     }
     int maxCount = Math.min(maxRecordCount, records.size());
@@ -140,49 +179,84 @@ final class SinkPartition {
     records = count == records.size() ? List.of() : records.subList(count, records.size());
     offset = batch.endOffset();
     recordsOffset = offset;
+    if (search != null && (!batch.messages().isEmpty() || offset > search.getNextOffset())) {
+      search = null;
+    }
     if (!isSuspect()) {
       maxRecordCount = Math.max(maxRecordCount, WRITE_GROWTH_FACTOR * count);
     }
-    skipsNextRecord = false;
-    isRejected = false;
-    problem = null;
+    clearFailure();
+  }
+
+  void recordAcceptedTrial() {
+    getSearch().recordAcceptance();
+    cancelRetryDelay();
+  }
+
+  void recordRejectedTrial() {
+    getSearch().recordRejection();
+    isRejected = true;
+  }
+
+  /**
+   * Records that a transaction with {@code batch} has failed. A failure that recurs may be that of
+   * one record, whatever its type.
+   */
+  void recordFailure(SinkBatch batch, boolean isAlone, Problem cause) {
+    boolean isRepeated = hasFailed || isSuspect();
+    hasFailed = true;
+    if (isRepeated
+        && !batch.messages().isEmpty()
+        && narrowFailure(batch, isAlone)
+        && !trySkipRecord(/* isAtFault= */ false)) {
+      problem = nameRecord(cause);
+      delayRetry();
+    }
   }
 
   /**
    * Records that the target has rejected a write with {@code batch}, and with others unless {@code
-   * isAlone}.
+   * isAlone}. With {@code needsTrial}, the rejection alone does not show that a record is at fault.
    */
-  void recordRejection(SinkBatch batch, boolean isAlone, RejectedRecordException rejection) {
-    int count = batch.messages().size();
-    suspectEndOffset = batch.endOffset();
-    maxRecordCount = Math.max(1, isAlone ? count / 2 : count);
-    if (!isAlone || count > 1) {
+  void recordRejection(
+      SinkBatch batch, boolean isAlone, RejectedRecordException rejection, boolean needsTrial) {
+    if (!narrowFailure(batch, isAlone)) {
       return;
     }
-    boolean isCertain = !(rejection.getCause() instanceof UnknownFailure);
-    if (count == 1 && trySkipRecord(isCertain)) {
+    boolean hasRecord = !batch.messages().isEmpty();
+    boolean isKnown = !(rejection.getCause() instanceof UnknownFailure);
+    boolean hasEvidence =
+        search != null && search.hasAcceptance() && recordsOffset < search.getNextOffset();
+    if (hasRecord && trySkipRecord(isKnown && (hasEvidence || !needsTrial))) {
       return;
     }
     skipsNextRecord = false;
-    isRejected = true;
+    isTrying = hasRecord && isKnown && services.getDefinition().options().allowsLoss();
+    isRejected = !isTrying || (search != null && search.hasRejection());
+    if (isTrying && (search == null || search.hasAcceptance() || !search.takeProgress())) {
+      search = new TrialSearch(recordsOffset, records);
+    }
     Problem named =
         Problem.createRejection(
             services.getDefinition().target(),
             topic.name(),
             getNextRecordId(),
-            String.valueOf(rejection.getMessage()));
-    problem = isCertain ? named : new Problem(Severity.RETRYING, named.message());
-    waitFor(REJECTION_RETRY_DELAY);
+            rejection.getMessage()
+                + (isTrying
+                    ? "; --allow-loss skips it once the target accepts a later record"
+                    : ""));
+    problem = isKnown && !isTrying ? named : new Problem(Severity.RETRYING, named.message());
+    delayRetry();
   }
 
   /**
-   * Has the next write pass the record that has just failed, if the options allow that. Any failure
-   * but a rejection may be that of all records, so only the record's id does.
+   * Has the next write pass the record that has just failed, if the options allow that. Unless it
+   * {@code isAtFault}, the failure may be that of all records, so only the record's id does.
    */
-  boolean trySkipRecord(boolean isRejection) {
+  boolean trySkipRecord(boolean isAtFault) {
     ConnectorDefinition definition = services.getDefinition();
     skipsNextRecord =
-        (isRejection && definition.options().allowsLoss())
+        (isAtFault && definition.options().allowsLoss())
             || definition.options().skippedIds().contains(getNextRecordId());
     if (skipsNextRecord) {
       LOG.warn(
@@ -193,8 +267,8 @@ final class SinkPartition {
     return skipsNextRecord;
   }
 
-  String getNextRecordId() {
-    return index + ":" + recordsOffset;
+  Problem nameRecord(Problem cause) {
+    return new Problem(cause.severity(), "record " + getNextRecordId() + ": " + cause.message());
   }
 
   /** Returns the lag, or that of the previous call if the partition cannot be read at once. */
@@ -214,6 +288,60 @@ final class SinkPartition {
     return lagRecords;
   }
 
+  private String getNextRecordId() {
+    return index + ":" + recordsOffset;
+  }
+
+  private TrialSearch getSearch() {
+    return Objects.requireNonNull(search);
+  }
+
+  private List<Message> getNextRecords() {
+    return isTrying ? getSearch().getRecords() : records;
+  }
+
+  private boolean isDeliveredByTrial() {
+    return !(services.sink() instanceof TransactionalSink)
+        && search != null
+        && search.hasAcceptance()
+        && search.getNextOffset() == recordsOffset;
+  }
+
+  /** Reduces the next write, and returns whether {@code batch} had the one failing record. */
+  private boolean narrowFailure(SinkBatch batch, boolean isAlone) {
+    int count = batch.messages().size();
+    suspectEndOffset = batch.endOffset();
+    maxRecordCount = Math.max(1, isAlone ? count / 2 : count);
+    return isAlone && count <= 1;
+  }
+
+  private void clearFailure() {
+    skipsNextRecord = false;
+    isRejected = false;
+    hasFailed = false;
+    problem = null;
+  }
+
+  private void delayRetry() {
+    retryDelay =
+        services
+            .loop()
+            .schedule(
+                REJECTION_RETRY_DELAY,
+                () -> {
+                  retryDelay = null;
+                  onReadable.run();
+                });
+  }
+
+  private void cancelRetryDelay() {
+    isTrying = false;
+    if (retryDelay != null) {
+      retryDelay.cancel();
+      retryDelay = null;
+    }
+  }
+
   private void acceptResult(FetchResult result) {
     if (result instanceof FetchResult.NotLeader) {
       waitFor(READ_RETRY_DELAY);
@@ -225,6 +353,9 @@ final class SinkPartition {
               .formatted(topic.name(), index, offset));
     } else if (fetched.messages().isEmpty()) {
       wait = services.outputs().watchPartition(topic, index, this::endWait);
+    } else if (isTrying) {
+      getSearch().setRecords(fetched.baseOffset(), List.copyOf(fetched.messages()));
+      onReadable.run();
     } else {
       records = List.copyOf(fetched.messages());
       recordsOffset = fetched.baseOffset();

@@ -69,6 +69,14 @@ class KafkaSinkWriterTest {
   }
 
   @Test
+  void abortsATrial() throws Exception {
+    writer.tryBatch(new SinkBatch(0, 0, 2, List.of(KEYLESS)));
+
+    assertThat(producer.transactionAborted()).isTrue();
+    assertThat(producer.history()).isEmpty();
+  }
+
+  @Test
   void abortsAtARejectedRecord() {
     producer.commitTransactionException =
         new KafkaException(new RecordTooLargeException("too large"));

@@ -5,6 +5,7 @@ import dev.ebb.api.sink.Sink;
 import dev.ebb.api.sink.SinkBatch;
 import dev.ebb.api.sink.SinkWriter;
 import dev.ebb.api.sink.TransactionalSink;
+import dev.ebb.connectors.common.TrialWriter;
 import dev.ebb.connectors.common.UnknownFailure;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -79,7 +80,17 @@ final class FakeTarget {
   private SinkWriter openWriter(Kind kind, String writerId) throws IOException {
     failAtRandom();
     openWriterCount++;
-    return new SinkWriter() {
+    return new TrialWriter() {
+      @Override
+      public void tryBatch(SinkBatch batch) throws RejectedRecordException, IOException {
+        if (kind == Kind.NONE) {
+          writeBatches(List.of(batch));
+        } else {
+          failAtRandom();
+          checkValues(kind, List.of(batch.messages().getFirst().value().decodeUtf8()));
+        }
+      }
+
       @Override
       public void writeBatches(List<SinkBatch> batches)
           throws RejectedRecordException, IOException {
@@ -112,19 +123,24 @@ final class FakeTarget {
       }
       batch.messages().forEach(message -> written.add(message.value().decodeUtf8()));
     }
+    checkValues(kind, written);
+    history.add(new Snapshot(values.size(), positions.get(CLUSTER_ID)));
+    values.addAll(written);
+    positions.put(CLUSTER_ID, new TransactionalSink.Position(offsets, true));
+  }
+
+  private void checkValues(Kind kind, List<String> written)
+      throws RejectedRecordException, IOException {
     writeSizes.add(written.size());
     if (!Collections.disjoint(written, rejectedValues)) {
       throw new RejectedRecordException("too large");
     }
     if (!Collections.disjoint(written, failingValues)) {
-      if (kind == Kind.NONE) {
+      if (kind != Kind.COMPARING) {
         throw new IOException("status 409");
       }
       throw new RejectedRecordException("status 409", new UnknownFailure(new IOException()));
     }
-    history.add(new Snapshot(values.size(), positions.get(CLUSTER_ID)));
-    values.addAll(written);
-    positions.put(CLUSTER_ID, new TransactionalSink.Position(offsets, true));
   }
 
   private void failAtRandom() throws IOException {

@@ -324,6 +324,96 @@ class SinkLaneTest {
         .contains("RETRYING", "record 0:3", "status 409");
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void copiesTheOtherPartitionsWhileOneRecordKeepsFailing(Kind kind) {
+    target.failingValues.add("1:17");
+    startSink(kind, true, List.of());
+    Worker worker = startWorker();
+    worker.assignPartitions(ALL_PARTITIONS);
+    for (int step = 0; step < 2; step++) {
+      ALL_PARTITIONS.forEach(partition -> outputs.appendRecords(partition, 40));
+      simulation.runFor(SETTLING_TIME);
+    }
+
+    assertThat(target.values).hasSize(3 * 80 + 17);
+    assertThat(worker.takeProgress().problems()).singleElement().asString().contains("record 1:17");
+    assertThat(target.openWriterCount).isLessThanOrEqualTo(worker.lanes.size());
+  }
+
+  /** The target recovers at a random time, which can be between any two calls. */
+  @ParameterizedTest
+  @MethodSource("listFaultCases")
+  void skipsNothingWhileTheTargetFailsAllRecords(Kind kind, int seed) {
+    simulation = new Simulation(seed);
+    RandomGenerator random = simulation.getRandom();
+    startSink(kind, true, List.of());
+    callDelays = () -> Duration.ofMillis(random.nextInt(100));
+    Set<String> faultyValues = seed % 4 == 0 ? target.failingValues : target.rejectedValues;
+    Worker worker = startWorker();
+    worker.assignPartitions(ALL_PARTITIONS);
+    for (int step = 0; step < 40; step++) {
+      ALL_PARTITIONS.forEach(partition -> outputs.appendRecords(partition, random.nextInt(30)));
+      faultyValues.clear();
+      if (step >= 10 && step < 30) {
+        ALL_PARTITIONS.forEach(partition -> faultyValues.addAll(outputs.listValues(partition)));
+      }
+      simulation.runFor(Duration.ofMillis(random.nextInt(3000)));
+    }
+    simulation.runFor(Duration.ofMinutes(2));
+
+    assertThat(worker.takeProgress()).isEqualTo(new ConnectorRuntime.Progress(0, 0, List.of()));
+    for (int partition : ALL_PARTITIONS) {
+      var values = new ArrayList<>(target.listValues(partition));
+      // An endpoint that recovers during the trials gets one record twice, first too early.
+      if (kind == Kind.NONE) {
+        values.stream()
+            .filter(value -> values.indexOf(value) != values.lastIndexOf(value))
+            .findFirst()
+            .ifPresent(values::remove);
+      }
+      assertThat(values).isEqualTo(outputs.listValues(partition));
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void skipsRejectedRecordsOnceTheTargetAcceptsALaterOne(Kind kind) {
+    target.rejectedValues.addAll(List.of("0:0", "0:2", "0:3"));
+    startSink(kind, true, List.of());
+    outputs.appendRecords(0, 4);
+    Worker worker = startWorker();
+    worker.assignPartitions(Set.of(0));
+    simulation.runFor(SETTLING_TIME);
+
+    assertThat(worker.takeProgress().problems())
+        .singleElement()
+        .asString()
+        .contains("RETRYING", "--skip 0:2", "accepts a later record");
+
+    outputs.appendRecords(0, 2);
+    simulation.runFor(Duration.ofSeconds(1));
+
+    assertThat(target.values).containsExactly("0:1", "0:4", "0:5");
+    assertThat(worker.takeProgress()).isEqualTo(new ConnectorRuntime.Progress(0, 0, List.of()));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void passesAnInvalidRecordAfterAFaultOfAllRecordsWithoutFurtherInput(Kind kind) {
+    startSink(kind, true, List.of());
+    outputs.appendRecords(0, 3);
+    target.rejectedValues.addAll(outputs.listValues(0));
+    startWorker().assignPartitions(Set.of(0));
+    simulation.runFor(SETTLING_TIME);
+    assertThat(coordinators.catalog.describeBlockedSinks()).hasSize(1);
+
+    target.rejectedValues.retainAll(Set.of("0:0"));
+    simulation.runFor(SETTLING_TIME);
+
+    assertThat(target.values).containsExactly("0:1", "0:2");
+  }
+
   @Test
   void fencesOnlyAFailedWriterAlthoughItsPartitionHasNoOwner() {
     startSink(Kind.FENCING, false, List.of());
