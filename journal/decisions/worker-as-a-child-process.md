@@ -40,7 +40,7 @@ Three idle nodes of the fleet pipeline, each pinned to one CPU that other progra
 | CPU time until the cluster is ready | 6.4 to 7.4 s | 9.5 to 11.4 s |
 | Time until then | 8.3 and 7.4 s | 11.0 and 11.8 s |
 
-On 4 GiB, the default state cache takes 1.25 GiB and assumes 1.5 GiB for the worker's JVM, so the parent's memory comes out of the page cache. The parent has the worker's heap options, since the
+On 4 GiB, the default state cache takes 1.25 GiB and assumes 1.5 GiB for the worker's JVM, so the parent's memory came out of the page cache, [until the default allowed for it](../bugs/storage/both-roles-exceed-machine.md). The parent has the worker's heap options, since the
 launcher does not know the roles, and can still grow to their limit. Only coordinators pay all this, and workers that join later do not. The cost under load was not measured.
 
 ## Campaign 950103

@@ -212,7 +212,8 @@ public final class LocalCommand implements Callable<Integer> {
     }
     arguments.add("--min-workers=" + workers.min());
     arguments.add("--max-workers=" + workers.max());
-    arguments.add("--memory=" + memoryOptions.getCacheBytes(workers.max()));
+    arguments.add(
+        "--memory=" + memoryOptions.getCacheBytes(workers.max(), /* hasCoordinator= */ false));
     if (!storeOptions.hasLocation()) {
       arguments.add("--store=" + directory.getStoreDirectory());
     }

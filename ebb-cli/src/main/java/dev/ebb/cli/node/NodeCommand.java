@@ -205,7 +205,8 @@ public final class NodeCommand implements Callable<Integer> {
             });
     WorkerRole workerRole = null;
     if (options.hasRole(Role.WORKER)) {
-      long cacheBytes = memoryOptions.getCacheBytes(1);
+      long cacheBytes =
+          memoryOptions.getCacheBytes(1, /* hasCoordinator= */ options.parent != null);
       workerRole =
           new WorkerRole(
               options,

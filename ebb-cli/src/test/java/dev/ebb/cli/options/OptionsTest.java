@@ -26,6 +26,15 @@ class OptionsTest {
   }
 
   @Test
+  void leavesMemoryForTheCoordinatorOfANodeWithBothRoles() {
+    long nodeBytes = 4L << 30;
+    assertThat(MemoryOptions.chooseCacheBytes(nodeBytes, /* hasCoordinator= */ false))
+        .isEqualTo(1280 << 20);
+    assertThat(MemoryOptions.chooseCacheBytes(nodeBytes, /* hasCoordinator= */ true))
+        .isEqualTo(768 << 20);
+  }
+
+  @Test
   void resumesWithAnotherShardCountButNotWithOtherCodeOrParameters() {
     Deployment stored = createDeployment("jar", "1", 8);
     PipelineOptions.checkResumable(stored, createDeployment("jar", "1", 16));
