@@ -8,8 +8,10 @@ import dev.ebb.api.Message;
 import dev.ebb.api.Stream;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.state.BlobState;
+import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.io.ObjectRange;
 import dev.ebb.cluster.metadata.Ownership;
+import dev.ebb.coordinator.OperatorRequest;
 import dev.ebb.simulated.client.SimulatedClient;
 import dev.ebb.simulated.cluster.ClusterConfig;
 import dev.ebb.simulated.cluster.SimulatedCluster;
@@ -89,6 +91,22 @@ class ObjectStoreFaultTest {
 
     simulation.runFor(Duration.ofSeconds(90));
 
+    verifyCompletion(Duration.ofSeconds(1));
+  }
+
+  @Test
+  void outageDelaysNoSustainedLoadAfterItsTaskHasMoved() {
+    simulation.runFor(Duration.ofSeconds(22));
+    store.setHanging(true);
+    simulation.runFor(Duration.ofSeconds(20));
+
+    cluster.scale(4);
+    simulation.runFor(Duration.ofSeconds(5));
+    cluster.submit(new OperatorRequest.Drain(new NodeId(2), /* isCancelled= */ false));
+    simulation.runFor(Duration.ofSeconds(60));
+
+    assertThat(cluster.readMetadata().getOwnerships().listLiveRoutes())
+        .noneMatch(route -> route.owner().node().value() == 2);
     verifyCompletion(Duration.ofSeconds(1));
   }
 

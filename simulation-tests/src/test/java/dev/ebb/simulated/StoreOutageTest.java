@@ -100,6 +100,17 @@ class StoreOutageTest {
   }
 
   @Test
+  void workerWithALowDiskReadsFromItsTasksStandbys() {
+    startCluster(1, 6);
+    chooseOwner().getStateDisk().setCapacityBytes(400 << 20);
+    simulation.runFor(REPLICATION_DURATION);
+
+    startOutage(/* isHanging= */ true);
+
+    verifyOutputs("the start of the outage");
+  }
+
+  @Test
   void statusNamesAReadThatOnlyTheStoreCanServe() {
     startCluster(1, 6);
     // A low disk evicts the uploaded runs.
@@ -112,7 +123,7 @@ class StoreOutageTest {
     simulation.runFor(Duration.ofSeconds(6));
 
     assertThat(cluster.findStatus().orElseThrow().waits())
-        .anyMatch(wait -> wait.matches(".* on node-\\d+: waits for .*\\.run, .*object store.*"));
+        .anyMatch(wait -> wait.matches(".* on node-\\d+: a read of .*\\.run waits for .*"));
     simulation.getObjectStore().setHanging(false);
     verifyOutputs("the end of the outage");
     assertThat(cluster.findStatus().orElseThrow().waits()).noneMatch(wait -> wait.contains(".run"));

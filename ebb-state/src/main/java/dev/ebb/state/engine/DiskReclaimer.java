@@ -71,10 +71,14 @@ final class DiskReclaimer {
   /** Takes the oldest run of each task in turn, and returns the size of the evicted ones. */
   private long evictRuns(List<CachedTaskStore> evictedStores, long missingBytes) {
     var candidates = new ArrayDeque<>(evictedStores);
+    boolean allowsRelocations = services.files().getLastUsableBytes() >= DiskReserves.MERGE_BYTES;
     long evictedBytes = 0;
     while (evictedBytes < missingBytes && !candidates.isEmpty()) {
       CachedTaskStore store = candidates.remove();
-      Optional<Run> oldest = store.getRuns().stream().filter(Run::isEvictable).findFirst();
+      Optional<Run> oldest =
+          store.getRuns().stream()
+              .filter(run -> run.isEvictable() && !(run.needsRelocation && allowsRelocations))
+              .findFirst();
       if (oldest.isPresent()) {
         Run run = oldest.get();
         evictedBytes += run.index.estimatePosition(run.localBlockCount);

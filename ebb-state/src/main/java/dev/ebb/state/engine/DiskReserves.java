@@ -20,6 +20,7 @@ final class DiskReserves {
   /** Below this, {@link DiskReclaimer} deletes the files of running tasks. */
   static final long RECLAIM_BYTES = 512 << 20;
 
+  /** Relocations out of sparse bundles share it, since they too free the object store. */
   static final long MERGE_BYTES = 384 << 20;
 
   /** Remains for a coordinator's Raft log, which commits the checkpoints. */

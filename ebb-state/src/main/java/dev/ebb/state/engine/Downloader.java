@@ -196,11 +196,13 @@ final class Downloader {
   }
 
   private void writeChunk(Chunk chunk, int position, Bytes content, int endBlock) {
+    long reservedBytes =
+        chunk.run().needsRelocation ? DiskReserves.MERGE_BYTES : DiskReserves.DOWNLOAD_BYTES;
     services
         .background()
         .run(
             () -> {
-              services.files().requireSpace(DiskReserves.DOWNLOAD_BYTES);
+              services.files().requireSpace(reservedBytes);
               DiskFile file = chunk.run().localFile.open();
               file.write(content.toByteBuffer(), position);
               // The kernel would otherwise write hundreds of megabytes at once, and delay the log.

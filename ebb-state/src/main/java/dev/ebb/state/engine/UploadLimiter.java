@@ -13,7 +13,8 @@ import java.util.function.LongSupplier;
  *
  * <p>While no upload completes, the limit grows at the measured upload rate. An outage therefore
  * delays no load that the object store has sustained before. It does not grow if the latest upload
- * left it exceeded, since a slow store would then admit more with each long upload.
+ * left it exceeded, since a slow store would then admit more with each long upload. That rate says
+ * nothing about a task that arrives during an outage, so it is exempt until an upload ends.
  */
 final class UploadLimiter {
   private static final long MAX_BASE_LIMIT_BYTES = 32 << 20;
@@ -51,6 +52,7 @@ final class UploadLimiter {
   private double bytesPerSecond = INITIAL_BYTES_PER_SECOND;
   private int secondsWithoutProgress;
   private boolean isLoadSustained = true;
+  private boolean hasArrivals;
 
   /** The recent seconds with an upload in progress, minus those without one. */
   private int busySurplusSeconds;
@@ -69,7 +71,8 @@ final class UploadLimiter {
 
   /** Call it once a second. */
   void tick() {
-    secondsWithoutProgress = sumBacklogBytes() == 0 ? 0 : secondsWithoutProgress + 1;
+    boolean hasBacklog = accounts.stream().anyMatch(account -> account.getBacklogBytes() > 0);
+    secondsWithoutProgress = hasBacklog ? secondsWithoutProgress + 1 : 0;
     busySurplusSeconds =
         Math.clamp(busySurplusSeconds + (uploadCount > 0 ? 1 : -1), 0, MAX_BUSY_SURPLUS_SECONDS);
     accounts.forEach(Account::renewAllowance);
@@ -85,7 +88,7 @@ final class UploadLimiter {
     if (nowNanos - sumExpiryNanos >= 0) {
       sumExpiryNanos =
           nowNanos + Math.max(SUM_LIFETIME_NANOS, accounts.size() * SUM_LIFETIME_NANOS_PER_STORE);
-      backlogSumBytes = accounts.stream().mapToLong(Account::getBacklogBytes).sum();
+      backlogSumBytes = accounts.stream().mapToLong(Account::getLimitedBytes).sum();
     }
     return backlogSumBytes;
   }
@@ -113,6 +116,11 @@ final class UploadLimiter {
     sampleNanos = nowNanos;
     unsampledBusySeconds = 0;
     secondsWithoutProgress = 0;
+    if (hasArrivals) {
+      hasArrivals = false;
+      accounts.forEach(account -> account.isArrival = false);
+      sumExpiryNanos = nowNanos;
+    }
   }
 
   /** The backlog of one store, which has at most one upload in progress. */
@@ -122,6 +130,9 @@ final class UploadLimiter {
     private boolean isUploading;
     private long allowedBytes;
 
+    /** Whether the store has brought a backlog from another worker, after the last upload here. */
+    private boolean isArrival;
+
     private Account(LongSupplier writtenBytes) {
       this.writtenBytes = writtenBytes;
     }
@@ -129,6 +140,8 @@ final class UploadLimiter {
     /** Has the writes after the first {@code endBytes} count toward the worker's backlog. */
     void activate(long endBytes) {
       uploadedBytes = endBytes;
+      isArrival = getBacklogBytes() > 0;
+      hasArrivals |= isArrival;
       accounts.add(this);
     }
 
@@ -180,8 +193,17 @@ final class UploadLimiter {
 
     /** A store within its share never exceeds it, so one that cannot upload blocks no small one. */
     private boolean exceedsLimit(double limitBytes, long expectedBytes) {
-      return getBacklogBytes() + expectedBytes > limitBytes / accounts.size()
+      return !isExempt()
+          && getBacklogBytes() + expectedBytes > limitBytes / accounts.size()
           && sumBacklogBytes() + expectedBytes > limitBytes;
+    }
+
+    private boolean isExempt() {
+      return isArrival && isLoadSustained && secondsWithoutProgress > BACKLOG_SECONDS;
+    }
+
+    private long getLimitedBytes() {
+      return isExempt() ? 0 : getBacklogBytes();
     }
 
     private long getBacklogBytes() {

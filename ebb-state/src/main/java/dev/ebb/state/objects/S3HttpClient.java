@@ -174,13 +174,17 @@ final class S3HttpClient implements SdkHttpClient {
           status < HttpURLConnection.HTTP_BAD_REQUEST
               ? connection.getInputStream()
               : connection.getErrorStream();
-      if (status == HttpURLConnection.HTTP_OK
-          && Set.of(SdkHttpMethod.PUT, SdkHttpMethod.DELETE)
-              .contains(request.httpRequest().method())) {
-        byte[] content = body.readAllBytes();
-        body.close();
+      SdkHttpRequest sent = request.httpRequest();
+      boolean isAcceptedWrite =
+          status == HttpURLConnection.HTTP_OK
+              && Set.of(SdkHttpMethod.PUT, SdkHttpMethod.DELETE).contains(sent.method());
+      boolean isXml =
+          status >= HttpURLConnection.HTTP_BAD_REQUEST
+              || sent.firstMatchingRawQueryParameter("list-type").isPresent();
+      if (body != null && (isAcceptedWrite || isXml)) {
+        byte[] content = readWholeBody(body);
         body = new ByteArrayInputStream(content);
-        if (isErrorBody(content)) {
+        if (isAcceptedWrite && isErrorBody(content)) {
           head.statusCode(HttpURLConnection.HTTP_INTERNAL_ERROR);
         }
       }
@@ -188,6 +192,19 @@ final class S3HttpClient implements SdkHttpClient {
           .response(head.build())
           .responseBody(body == null ? null : AbortableInputStream.create(body, this))
           .build();
+    }
+
+    /** The SDK repeats a request after an {@link IOException}, but not after malformed XML. */
+    private byte[] readWholeBody(InputStream body) throws IOException {
+      try (body) {
+        byte[] content = body.readAllBytes();
+        if (content.length < connection.getContentLengthLong()) {
+          throw new IOException(
+              "the response has %d of its %d bytes"
+                  .formatted(content.length, connection.getContentLengthLong()));
+        }
+        return content;
+      }
     }
   }
 }

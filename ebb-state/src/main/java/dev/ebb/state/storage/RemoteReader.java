@@ -155,8 +155,7 @@ public final class RemoteReader {
                 Optional.ofNullable(unavailableFiles.ceiling(prefix))
                     .filter(name -> name.startsWith(prefix))
                     .map(
-                        "waits for %s, which no worker has, until the object store answers"
-                            ::formatted));
+                        "a read of %s waits for the object store, as no worker has it"::formatted));
   }
 
   /** Returns whether reads have lately had to queue, because too many were in progress. */

@@ -24,6 +24,8 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class RemoteReadTest {
   private static final int KEY_COUNT = 500;
@@ -58,8 +60,9 @@ final class RemoteReadTest {
     assertThat(peerMessages).isNotEmpty();
   }
 
-  @Test
-  void newOwnerCopiesTheRunsOutOfSparseBundlesGradually() {
+  @ParameterizedTest(name = "with a disk of {0} MiB")
+  @ValueSource(longs = {100_000, 700, 500})
+  void newOwnerCopiesTheRunsOutOfSparseBundlesGradually(long diskMebibytes) {
     StoreClient writer = addNodeWithLargeRuns().open(new TaskId(3, 4), List.of());
     List<RunFile> bundledRuns = List.of();
     for (int round = 0; round < 6; round++) {
@@ -69,7 +72,9 @@ final class RemoteReadTest {
     writer.store.close();
     Set<String> oldBundles = bundledRuns.stream().map(RunFile::objectName).collect(toSet());
     assertThat(oldBundles).hasSize(6).allMatch(name -> name.startsWith(Bundle.PREFIX));
-    StoreClient owner = addNodeWithLargeRuns().openInactive(new TaskId(3, 4), 2, bundledRuns, null);
+    Node node = addNodeWithLargeRuns();
+    node.getDisk().setCapacityBytes(diskMebibytes << 20);
+    StoreClient owner = node.openInactive(new TaskId(3, 4), 2, bundledRuns, null);
     owner.store.activate();
 
     var remainingCounts = new ArrayList<Long>();

@@ -33,7 +33,12 @@ class S3ResponsesTest {
           + "<Contents><Key>cluster/object</Key></Contents></ListBucketResult>";
   private static final String SLOW_DOWN = "<Error><Code>SlowDown</Code></Error>";
 
-  private record Response(int status, String body) {}
+  /** The connection closes {@code missingBytes} before the declared end of the body. */
+  private record Response(int status, String body, int missingBytes) {
+    Response(int status, String body) {
+      this(status, body, 0);
+    }
+  }
 
   private final Queue<Response> nextResponses = new ConcurrentLinkedQueue<>();
   private volatile Response defaultResponse = new Response(200, LISTING);
@@ -100,6 +105,16 @@ class S3ResponsesTest {
     store.delete("absent");
     defaultResponse = new Response(404, "<Error><Code>NoSuchBucket</Code></Error>");
     assertThatThrownBy(() -> store.delete("absent")).hasMessageContaining("does not exist");
+  }
+
+  @Test
+  void retriesAfterATruncatedListingOrError() throws IOException {
+    nextResponses.add(new Response(200, LISTING, 50));
+    assertThat(store.listObjects("")).containsExactly("object");
+
+    defaultResponse = new Response(404, "<Error><Code>NoSuchKey</Code></Error>");
+    nextResponses.add(new Response(404, defaultResponse.body, 20));
+    assertThat(store.findTagged("absent")).isEmpty();
   }
 
   @Test
@@ -171,7 +186,8 @@ class S3ResponsesTest {
         exchange.getResponseHeaders().add("Content-Range", chunkedRange);
         exchange.sendResponseHeaders(response.status, 0);
       }
-      exchange.getResponseBody().write(body);
+      exchange.getResponseBody().write(body, 0, body.length - response.missingBytes);
+      exchange.getResponseBody().flush();
     }
   }
 }
