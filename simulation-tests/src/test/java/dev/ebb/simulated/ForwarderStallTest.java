@@ -83,14 +83,52 @@ class ForwarderStallTest {
   @ValueSource(strings = {"restart", "pause", "cut", "slow request", "refusals"})
   void makesNoRecordLate(String fault) {
     streamRecords();
+
+    assertFaultMakesNoRecordLate(fault);
+  }
+
+  /** Behind a load balancer, the request that stalls need not take the path of the last one. */
+  @ParameterizedTest(name = "{0}")
+  @ValueSource(strings = {"restart", "pause", "cut", "slow request", "refusals"})
+  void makesNoRecordLateAtAnEarlierForwarder(String fault) {
+    streamRecords();
+    useSecondForwarder();
+
+    assertFaultMakesNoRecordLate(fault);
+  }
+
+  @Test
+  void waitsAtAnEarlierForwarderAcrossAMigration() {
+    streamRecords();
+    useSecondForwarder();
+    migrateInputTask();
+    simulation.runFor(Duration.ofSeconds(3));
+
+    assertFaultMakesNoRecordLate("pause");
+  }
+
+  /** A load balancer can go on choosing a node that has failed. */
+  @Test
+  void waitsAtAForwarderThatHasFailedBeforeTheLastBatch() {
+    streamRecords();
+    useSecondForwarder();
+    machine.pause();
+    assertWindowsStayCurrent(Duration.ofSeconds(20));
     producer.isBlocked = true;
-    Runnable endFault = startFault(fault);
     simulation.runFor(Duration.ofSeconds(30));
-    endFault.run();
-    // The producer's backoff.
-    simulation.runFor(Duration.ofSeconds(fault.equals("slow request") ? 1 : 10));
 
     assertBacklogIsInTime();
+  }
+
+  @Test
+  void stopsWatchingAFailedForwarderThatTheProducerAvoids() {
+    streamRecords();
+    useSecondForwarder();
+    machine.kill();
+    assertWindowsStayCurrent(Duration.ofSeconds(62));
+    producer.isBlocked = true;
+
+    assertWindowsStayCurrent(Duration.ofSeconds(10));
   }
 
   /** The detection time depends on when the forwarder pauses between two polls. */
@@ -128,9 +166,7 @@ class ForwarderStallTest {
       machine.kill();
       simulation.runFor(Duration.ofSeconds(2));
     }
-    NodeId owner = getOwner();
-    cluster.submit(new OperatorRequest.Drain(owner, /* isCancelled= */ false));
-    simulation.runUntil(() -> !getOwner().equals(owner), Duration.ofSeconds(30));
+    migrateInputTask();
     producer.isBlocked = true;
     machine.kill();
     simulation.runFor(Duration.ofSeconds(40));
@@ -227,6 +263,31 @@ class ForwarderStallTest {
     simulation.runFor(Duration.ofSeconds(3));
 
     assertWindowsStayCurrent(Duration.ofSeconds(5));
+  }
+
+  private void assertFaultMakesNoRecordLate(String fault) {
+    producer.isBlocked = true;
+    Runnable endFault = startFault(fault);
+    simulation.runFor(Duration.ofSeconds(30));
+    endFault.run();
+    // The producer's backoff.
+    simulation.runFor(Duration.ofSeconds(fault.equals("slow request") ? 1 : 10));
+
+    assertBacklogIsInTime();
+  }
+
+  private void useSecondForwarder() {
+    Machine second = simulation.addMachine("second-forwarder");
+    producer.forwarder =
+        new ForwarderServer(second.getLoop(), second.getNetwork(), Forwarder.Kind.HTTP, () -> false)
+            .getForwarder();
+    simulation.runFor(Duration.ofSeconds(1));
+  }
+
+  private void migrateInputTask() {
+    NodeId owner = getOwner();
+    cluster.submit(new OperatorRequest.Drain(owner, /* isCancelled= */ false));
+    simulation.runUntil(() -> !getOwner().equals(owner), Duration.ofSeconds(30));
   }
 
   /** Returns the action that ends the fault. */

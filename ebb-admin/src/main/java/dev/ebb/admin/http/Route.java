@@ -10,7 +10,12 @@ import java.util.List;
  * @param path an exact path, or a prefix followed by {@code *}, such as {@code /topics/*}
  * @param rights any of which allows the request
  */
-public record Route(String method, String path, List<Right> rights, Handler handler) {
+public record Route(
+    String method, String path, List<Right> rights, Filter filter, Handler handler) {
+  public Route(String method, String path, List<Right> rights, Handler handler) {
+    this(method, path, rights, (request, next) -> next.handle(request), handler);
+  }
+
   public Route(String method, String path, Right right, Handler handler) {
     this(method, path, List.of(right), handler);
   }
@@ -19,6 +24,16 @@ public record Route(String method, String path, List<Right> rights, Handler hand
   @FunctionalInterface
   public interface Handler {
     Response handle(Request request) throws IOException;
+  }
+
+  /** Surrounds an authorized request's wait for a permit, and its handler. */
+  @FunctionalInterface
+  public interface Filter {
+    Response filterRequest(Request request, Handler next) throws IOException;
+  }
+
+  public Route withFilter(Filter newFilter) {
+    return new Route(method, path, rights, newFilter, handler);
   }
 
   boolean matchesPath(String requestPath) {

@@ -34,17 +34,22 @@ public final class Router {
     Route route = findRoute(request, path);
     policy.checkRights(request, route.rights());
     Request matched = request.withPathSuffix(path.substring(route.getPrefix().length()));
+    return route.filter().filterRequest(matched, each -> runHandler(route, each, onAuthorized));
+  }
+
+  private Response runHandler(Route route, Request request, Runnable onAuthorized)
+      throws IOException {
     if (route.rights().contains(Right.NONE)) {
-      return route.handler().handle(matched);
+      return route.handler().handle(request);
     }
     if (!tryAcquirePermit()) {
-      throw new HttpException(
+      return Response.createError(
           HttpURLConnection.HTTP_UNAVAILABLE,
           "the node is serving " + MAX_AUTHORIZED_REQUESTS + " other requests");
     }
     try {
       onAuthorized.run();
-      return route.handler().handle(matched);
+      return route.handler().handle(request);
     } finally {
       requestPermits.release();
     }

@@ -4,6 +4,7 @@ import dev.ebb.admin.http.Json;
 import dev.ebb.admin.http.QueryParameters;
 import dev.ebb.admin.http.Request;
 import dev.ebb.admin.http.Response;
+import dev.ebb.admin.http.Route;
 import dev.ebb.cluster.catalog.TopicSettings;
 import dev.ebb.gateway.rpc.JsonLines;
 import dev.ebb.gateway.rpc.RestoredProducers;
@@ -14,6 +15,7 @@ import dev.ebb.gateway.rpc.TopicWriter;
 import dev.ebb.worker.forwarding.ForwarderServer;
 import dev.ebb.worker.topic.ProducerBatch;
 import java.io.IOException;
+import java.net.HttpURLConnection;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
@@ -28,6 +30,9 @@ public final class IngressRoutes {
 
   /** A partition lists 32 batches of a request, and so can tell a retry from another body. */
   static final int MAX_BODY_BYTES = 16 << 20;
+
+  private static final Set<String> PARAMETER_NAMES =
+      Set.of("producer", "sequence", "key", "first_line");
 
   private final TopicClient client;
   private final ForwarderServer forwarderServer;
@@ -47,24 +52,27 @@ public final class IngressRoutes {
         Map.of("producer", ProducerToken.formatToken(id, client.getLayout().clusterId())));
   }
 
-  Response writeLines(Request request) throws IOException {
-    var query = new QueryParameters(request, Set.of("producer", "sequence", "key", "first_line"));
+  /** Shows the owners how long a write takes, and whether any layer of this node refuses it. */
+  Response trackRequest(Request request, Route.Handler next) throws IOException {
+    var query = new QueryParameters(request, PARAMETER_NAMES);
     ForwarderServer.Request forwarded =
         forwarderServer.startRequest(
             TopicWriter.RequestId.toSenderId(
                 ProducerToken.peekId(query.find("producer")), hashConnection(request)));
     boolean isRefused = false;
     try {
-      return admitRequest(request, query);
-    } catch (RpcException failure) {
-      isRefused = failure.isRetriable();
-      throw failure;
+      Response response = next.handle(request);
+      isRefused =
+          response.statusCode() == TopicRoutes.HTTP_TOO_MANY_REQUESTS
+              || response.statusCode() == HttpURLConnection.HTTP_UNAVAILABLE;
+      return response;
     } finally {
       forwarded.finish(isRefused);
     }
   }
 
-  private Response admitRequest(Request request, QueryParameters query) throws IOException {
+  Response writeLines(Request request) throws IOException {
+    var query = new QueryParameters(request, PARAMETER_NAMES);
     String declaredLength = request.getHeader("Content-Length");
     int reservedBytes =
         declaredLength.isEmpty()

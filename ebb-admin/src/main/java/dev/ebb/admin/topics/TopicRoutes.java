@@ -101,7 +101,8 @@ public final class TopicRoutes {
     var backups = new BackupRoutes(client);
     return List.of(
         createRoute("POST", "/producers", Right.PRODUCE, _ -> ingress.createProducer()),
-        createRoute("POST", "/topics/*", Right.PRODUCE, ingress::writeLines),
+        createRoute("POST", "/topics/*", Right.PRODUCE, ingress::writeLines)
+            .withFilter(ingress::trackRequest),
         createRoute("POST", "/retired-sources/*", Right.ADMINISTER, sources::retireSource),
         createRoute("POST", "/idle-inputs", Right.ADMINISTER, sources::declareIdle),
         createRoute(

@@ -48,7 +48,9 @@ public final class ProducerTracker {
   /** Rounding their deadlines bounds the number of holds. */
   private static final long DEADLINE_STEP_MS = 250;
 
-  private static final long MAX_ACTIVE_SILENCE_MS = 600_000;
+  /** No producer stays active for longer without a batch. */
+  public static final long MAX_ACTIVE_SILENCE_MS = 600_000;
+
   private static final long UNSTARTED = -1;
 
   /**

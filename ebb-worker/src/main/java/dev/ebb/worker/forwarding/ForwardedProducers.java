@@ -4,6 +4,8 @@ import dev.ebb.runtime.eventtime.ProducerTracker;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -25,12 +27,12 @@ public final class ForwardedProducers {
   /**
    * One producer, for the task's next owner.
    *
-   * @param forwarder null if only its stall is left
+   * @param forwarders empty if only its stall is left
    */
   public record Handover(
       long loggedId,
       long senderId,
-      @Nullable Forwarder forwarder,
+      List<Forwarder> forwarders,
       long firstBatchAgeMs,
       long lastBatchAgeMs,
       long lastRequestAgeMs,
@@ -77,11 +79,12 @@ public final class ForwardedProducers {
     }
     long nowMs = monitor.getTimeMs();
     Producer producer = producersByLoggedId.remove(loggedId);
-    if (producer != null) {
-      producer.recordBatch(forwarder, nowMs);
-    }
     if (forwarder != null) {
-      addProducer(producer != null ? producer : new Producer(loggedId, senderId, forwarder, nowMs));
+      producer = producer != null ? producer : new Producer(loggedId, senderId, nowMs);
+      producer.recordBatch(forwarder, nowMs);
+      addProducer(producer);
+    } else if (producer != null) {
+      producer.recordBatch(null, nowMs);
     }
   }
 
@@ -107,9 +110,10 @@ public final class ForwardedProducers {
   public void restoreHandover(List<Handover> handover) {
     for (Handover each : handover) {
       long nowMs = monitor.getTimeMs();
-      var producer =
-          new Producer(each.loggedId, each.senderId, each.forwarder, nowMs - each.firstBatchAgeMs);
+      var producer = new Producer(each.loggedId, each.senderId, nowMs - each.firstBatchAgeMs);
       producer.lastBatchMs = nowMs - each.lastBatchAgeMs;
+      each.forwarders.forEach(
+          forwarder -> producer.lastBatchMsByForwarder.put(forwarder, producer.lastBatchMs));
       producer.lastRequestMs = nowMs - each.lastRequestAgeMs;
       if (each.stall != null) {
         producer.stall = each.stall.shiftTimes(nowMs);
@@ -121,16 +125,18 @@ public final class ForwardedProducers {
 
   /** Ends the polls for this task's producers. */
   public void close() {
-    producersByLoggedId.values().forEach(Producer::removeForwarder);
+    producersByLoggedId.values().forEach(Producer::removeForwarders);
   }
 
   private void addProducer(Producer producer) {
     producersByLoggedId.put(producer.loggedId, producer);
     if (producersByLoggedId.size() > MAX_PRODUCER_COUNT) {
-      producersByLoggedId.pollFirstEntry().getValue().removeForwarder();
+      producersByLoggedId.pollFirstEntry().getValue().removeForwarders();
     }
-    if (producer.forwarder != null && producer.lastBatchMs > producer.firstBatchMs) {
-      monitor.watchProducer(producer, producer.forwarder);
+    if (producer.lastBatchMs > producer.firstBatchMs) {
+      for (Forwarder forwarder : producer.lastBatchMsByForwarder.keySet()) {
+        monitor.watchProducer(producer, forwarder);
+      }
     }
   }
 
@@ -138,16 +144,17 @@ public final class ForwardedProducers {
     private final long loggedId;
     private final long senderId;
     private final long firstBatchMs;
+
+    /** A load balancer can send the next request to any of these. */
+    private final Map<Forwarder, Long> lastBatchMsByForwarder = new LinkedHashMap<>();
+
     private long lastBatchMs;
     private long lastRequestMs;
-    private @Nullable Forwarder forwarder;
     private @Nullable Stall stall;
 
-    private Producer(
-        long loggedId, long senderId, @Nullable Forwarder forwarder, long firstBatchMs) {
+    private Producer(long loggedId, long senderId, long firstBatchMs) {
       this.loggedId = loggedId;
       this.senderId = senderId;
-      this.forwarder = forwarder;
       this.firstBatchMs = firstBatchMs;
       lastBatchMs = firstBatchMs;
       lastRequestMs = firstBatchMs;
@@ -161,12 +168,21 @@ public final class ForwardedProducers {
       return lastBatchMs;
     }
 
-    boolean usesForwarder(Forwarder other) {
-      return other.equals(forwarder);
+    /** Returns the time of its last batch through {@code forwarder}, which it must use. */
+    long getLastBatchMs(Forwarder forwarder) {
+      return Objects.requireNonNull(lastBatchMsByForwarder.get(forwarder));
     }
 
-    void removeForwarder() {
-      forwarder = null;
+    boolean usesForwarder(Forwarder forwarder) {
+      return lastBatchMsByForwarder.containsKey(forwarder);
+    }
+
+    void removeForwarder(Forwarder forwarder) {
+      lastBatchMsByForwarder.remove(forwarder);
+    }
+
+    private void removeForwarders() {
+      lastBatchMsByForwarder.clear();
     }
 
     /** A producer stays active while its retry is awaited. */
@@ -194,8 +210,17 @@ public final class ForwardedProducers {
     }
 
     /** From its return on, the task's {@link ProducerTracker} follows the producer's backlog. */
-    private void recordBatch(@Nullable Forwarder newForwarder, long nowMs) {
-      forwarder = newForwarder;
+    private void recordBatch(@Nullable Forwarder forwarder, long nowMs) {
+      // A Kafka client sends to the one leader that its metadata names.
+      if (forwarder == null || forwarder.kind() == Forwarder.Kind.KAFKA) {
+        removeForwarders();
+      }
+      lastBatchMsByForwarder
+          .values()
+          .removeIf(batchMs -> lastBatchMs - batchMs > ProducerTracker.MAX_ACTIVE_SILENCE_MS);
+      if (forwarder != null) {
+        lastBatchMsByForwarder.put(forwarder, nowMs);
+      }
       lastBatchMs = nowMs;
       lastRequestMs = nowMs;
       if (stall != null && stalledProducers.contains(this)) {
@@ -222,7 +247,7 @@ public final class ForwardedProducers {
       return new Handover(
           loggedId,
           senderId,
-          forwarder,
+          List.copyOf(lastBatchMsByForwarder.keySet()),
           nowMs - firstBatchMs,
           nowMs - lastBatchMs,
           nowMs - lastRequestMs,

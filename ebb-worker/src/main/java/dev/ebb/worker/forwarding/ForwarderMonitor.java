@@ -90,7 +90,7 @@ public final class ForwarderMonitor implements AutoCloseable {
               nowMs - MAX_DELAY.plus(POLL_INTERVAL).toMillis(), nowMs, isRefused);
         }
         if (status.isRedirecting()) {
-          producer.removeForwarder();
+          producer.removeForwarder(forwarder);
         }
       }
     }
@@ -140,9 +140,11 @@ public final class ForwarderMonitor implements AutoCloseable {
       for (ForwardedProducers.Producer producer : producers) {
         long startMs = Math.max(answerTimeMs, producer.getLastBatchMs());
         long durationMs = nowMs - startMs;
-        if (durationMs > ProducerTracker.MAX_REQUEST_TIMEOUT_MS) {
-          producer.removeForwarder();
-        } else {
+        // For how long the producer has sent through other forwarders during this outage.
+        long avoidedMs = startMs - Math.max(answerTimeMs, producer.getLastBatchMs(forwarder));
+        if (Math.max(durationMs, avoidedMs) > ProducerTracker.MAX_REQUEST_TIMEOUT_MS) {
+          producer.removeForwarder(forwarder);
+        } else if (avoidedMs == 0 || durationMs >= MAX_DELAY.toMillis()) {
           producer.recordStall(
               startMs,
               startMs + Math.min(2 * durationMs, ProducerTracker.MAX_REQUEST_TIMEOUT_MS),
