@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Watches a worker's loop from another loop. While one call of user code blocks the worker, it
- * keeps the leader from fencing it. At the record timeout it reports the call and abandons it. If
+ * keeps the leader from fencing it. At the record timeout it reports the call, abandons it, and interrupts it. If
  * that fails it ends the process, since a JVM cannot stop a thread. A {@link Speculation} is
  * abandoned long before that. A loop that is slow outside user code also stays a member, as long as
  * it uses CPU time.
@@ -46,6 +46,9 @@ final class Watchdog implements AutoCloseable {
    * A replayed call is known to return, but its machine may be slower and its code not compiled.
    */
   private static final int REPLAY_TIMEOUT_FACTOR = 10;
+
+  /** How long an abandoned call has to reach a check, and then to react to an interrupt. */
+  private static final Duration INTERRUPT_DELAY = Duration.ofSeconds(1);
 
   /** For a loop that is blocked outside the tasks, and so has long been fenced. */
   private static final Duration LOOP_TIMEOUT = Duration.ofMinutes(1);
@@ -218,7 +221,7 @@ final class Watchdog implements AutoCloseable {
             guard.listRecordsToSkip(),
             guard.isRepeatingBlock());
     new Exit(turn.task() + " failed " + failure.describeError(worker))
-        .submitReport(failure.createCommand(worker), !hasFilledHeap && isInPipelineJar(stack));
+        .submitReport(failure.createCommand(worker), isInPipelineJar(stack) ? turn : null);
   }
 
   /** Only the classes of a pipeline's jar have the checks that end an abandoned call. */
@@ -239,7 +242,7 @@ final class Watchdog implements AutoCloseable {
       String error = "refuses " + subject + ": a recent record " + describeTimeout(recordTimeout);
       new Exit("this node " + error)
           .submitReport(
-              new Command.RecordLoad(next.id(), worker, error), /* mayAbandonCall= */ false);
+              new Command.RecordLoad(next.id(), worker, error), /* abandonedTurn= */ null);
     }
   }
 
@@ -284,12 +287,13 @@ final class Watchdog implements AutoCloseable {
       reportTimer = loop.schedule(REPORT_TIMEOUT, this::endProcess);
     }
 
-    void submitReport(Command report, boolean mayAbandonCall) {
-      reportSession.submit(report, mayAbandonCall ? this::abandonCall : this::endProcess);
+    /** {@code abandonedTurn} is null if the call cannot be abandoned. */
+    void submitReport(Command report, @Nullable Turn abandonedTurn) {
+      reportSession.submit(report, abandonedTurn == null ? this::endProcess : () -> abandonCall(abandonedTurn));
     }
 
     /** It follows the report, which would be refused once the worker has fenced itself. */
-    private void abandonCall() {
+    private void abandonCall(Turn turn) {
       reportTimer.cancel();
       reportSession.close();
       if (closed.isDone()) {
@@ -298,9 +302,18 @@ final class Watchdog implements AutoCloseable {
       List<StageGraph> graphs = versions.listGraphs();
       Speculation call = Speculation.abandonRealCalls(graphs, ChainExecutor.class);
       var _ = closed.thenRun(call::close);
-      endProcessUnless(
-          () -> graphs.stream().anyMatch(StageGraph::hasAbandonedCall), Speculation.TIMEOUT);
+      loop.schedule(INTERRUPT_DELAY, () -> interruptIfBlocked(turn, graphs));
       endProcessUnless(() -> false, REPORT_TIMEOUT);
+    }
+
+    /** A call that has met no check waits within the JDK. The fenced worker can spare its files. */
+    private void interruptIfBlocked(Turn turn, List<StageGraph> graphs) {
+      if (closed.isDone() || graphs.stream().anyMatch(StageGraph::hasAbandonedCall)) {
+        return;
+      }
+      graphs.forEach(StageGraph::recordAbandonedCall); // The call may catch the exception.
+      turn.interrupter().run();
+      endProcessUnless(() -> !isInPipelineJar(turn.stackSampler().get()), INTERRUPT_DELAY);
     }
 
     private void endProcessUnless(BooleanSupplier isClosing, Duration delay) {

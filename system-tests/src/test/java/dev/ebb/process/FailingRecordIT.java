@@ -61,11 +61,20 @@ class FailingRecordIT {
             case "slow" -> { while (System.nanoTime() < endNanos) LockSupport.parkNanos(1 << 20); }
             case "endless" -> { while (true) count.get(); }
             case "mutate" -> { while (true) new java.util.Random().nextBytes(input); }
+            case "wait" -> awaitSignal();
             case "emit" -> { while (true) context.emit("line " + endNanos++); }
             case "allocate" -> { for (var list = new ArrayList<>(); ; ) list.add(new int[4 << 20]); }
             case "link" -> { for (Object[] list = null; ; ) list = sink = new Object[] {list}; }
             case "regex" -> "ab".repeat(500_000).matches("(a|b)*");
             case "recurse" -> recurse(count);
+          }
+        }
+
+        static void awaitSignal() {
+          try {
+            new java.util.concurrent.CountDownLatch(1).await();
+          } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
           }
         }
 
@@ -119,6 +128,7 @@ class FailingRecordIT {
   @CsvSource({
     "endless, exceeded the record timeout of 10 s",
     "mutate, exceeded the record timeout of 10 s",
+    "wait, exceeded the record timeout of 10 s",
     "emit, emitted more than 128 MiB",
     "allocate, OutOfMemoryError",
     "link, OutOfMemoryError"

@@ -85,6 +85,14 @@ public interface EventLoop extends Executor {
   }
 
   /**
+   * Returns an action, for any thread, that interrupts the calling thread. An interrupt closes any
+   * file channel that this thread uses before the loop's next action.
+   */
+  default Runnable getInterrupter() {
+    return () -> {};
+  }
+
+  /**
    * Returns a function, for any thread, that gives the calling thread's CPU time in nanoseconds.
    */
   default LongSupplier getCpuTimeSampler() {

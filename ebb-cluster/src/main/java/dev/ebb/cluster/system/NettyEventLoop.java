@@ -183,6 +183,15 @@ public final class NettyEventLoop implements GuardedLoop, AutoCloseable {
   }
 
   @Override
+  public Runnable getInterrupter() {
+    Thread thread = Thread.currentThread();
+    return () -> {
+      thread.interrupt();
+      execute(Thread::interrupted); // A pool clears the status of its own threads.
+    };
+  }
+
+  @Override
   public Supplier<StackTraceElement[]> getStackSampler() {
     return Thread.currentThread()::getStackTrace;
   }

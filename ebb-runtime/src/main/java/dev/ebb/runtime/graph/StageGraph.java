@@ -86,7 +86,7 @@ public final class StageGraph {
     return hasAbandonedCall;
   }
 
-  void recordAbandonedCall() {
+  public void recordAbandonedCall() {
     hasAbandonedCall = true;
   }
 
