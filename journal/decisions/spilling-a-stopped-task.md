@@ -49,3 +49,25 @@ A record exhausted the heap in the later chain, and `ebb resume` followed 100 s 
 | History | 3,845,562 events, each once and in order |
 
 No run has lasted an hour, or spilled more than a worker's cache. The limit itself is tested only in `InputSpillTest`.
+
+## Acknowledging a stopped source task's batches
+
+The refusal above stopped every producer of the topic once its buffer was full. Its premise, that a batch's keys are unknown without the failing code, holds only if the failure is before the first key.
+So the report now says whether the failing call had a key. If so, `SpillKeyCheck` runs each batch up to its first keys, without effect. If all are the task's own, any later record of those keys is forwarded to this task, and queues behind the batch.
+The task then spills the batch, and acknowledges it once it is durable.
+
+| Risk | Answer |
+| --- | --- |
+| The real run selects another key | The batch is refused if a call has read the time or a random number, or has missed an external value. A lookup or a `combine` before the key disables the check. |
+| Another record fails within the check | The check runs as a turn of the task. Its report has no key, and so disables the check. |
+| An acknowledgement covers earlier batches of the task (`DuplicateBatches`) | These do not, since a batch from before the stop may have records to forward. |
+
+In one run with two workers and 8 shards, 24,000 records for all shards were acknowledged in 0.6 s while one task was stopped. After a kill of its owner, 8,000 more and `ebb skip`, each key had its 4,000 records in order.
+
+## What has no fix
+
+| Case | Why |
+| --- | --- |
+| Later windows wait | The stopped task's records may belong to them, and only the failing code can tell. Closing them gives a wrong answer. |
+| A batch with another task's key is refused | Forwarding that record now would let it overtake the same key's records in the spilled blocks, and a replay would have to run each block in two halves. |
+| Senders stall after a failed replay or a divergence | The spill is part of the store, and is durable through checkpoints. That store is in the middle of a block that the log says ended otherwise, so no checkpoint of it is valid. Starting again from the last checkpoint would need all later blocks with their checksums in the spill, while the task refuses fetches of outputs that it has served. That is possible, but is a new stored format, and was not built. `StoppedTaskTest` has the case. |

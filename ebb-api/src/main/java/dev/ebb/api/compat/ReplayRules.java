@@ -268,6 +268,9 @@ public enum ReplayRules {
    */
   FAILED_JOIN_RECORDS(Revision.V4),
 
+  /** A combining stage holds up to 4 MiB, however many tasks its worker has. */
+  FIXED_COMBINE_LIMIT(Revision.V4),
+
   /** A dead letter identifies its target by the stage's name alone. */
   REPLAY_TARGET_BY_NAME(Revision.V2),
 

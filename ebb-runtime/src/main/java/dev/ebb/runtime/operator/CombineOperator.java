@@ -127,7 +127,7 @@ final class CombineOperator extends Operator {
       for (Group group : groups.getGroups()) {
         sizeBytes += Objects.requireNonNull(group.encoded).length();
       }
-      if (sizeBytes > MAX_BUFFER_BYTES) {
+      if (sizeBytes > getMaxBufferBytes()) {
         flushTimeMs = Math.min(flushTimeMs, chain.timeMs);
       }
     }
@@ -222,6 +222,13 @@ final class CombineOperator extends Operator {
     }
     decoder.reset(encoded.getArray(), 0, encoded.getSize());
     return Objects.requireNonNull(codec.decode(decoder));
+  }
+
+  /** The block's logged share of the worker's memory bounds the buffers of all tasks together. */
+  private long getMaxBufferBytes() {
+    return chain.follows(ReplayRules.FIXED_COMBINE_LIMIT)
+        ? MAX_BUFFER_BYTES
+        : Math.min(MAX_BUFFER_BYTES, chain.output.getMaxBlockBytes());
   }
 
   private long getBufferPosition() {

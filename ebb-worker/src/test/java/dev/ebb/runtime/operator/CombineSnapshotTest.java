@@ -87,6 +87,21 @@ class CombineSnapshotTest {
   }
 
   @Test
+  void flushesABufferAboveItsTasksShareUnlessAnEarlierRevisionHasKeptIt() {
+    SingleTask task = createTask(Sale::add);
+    task.outputShareBytes = 256 << 10;
+    String note = "n".repeat(300 << 10);
+
+    task.executor.setRevision(Revision.V4);
+    task.runWords(1, "a:x:" + note);
+    assertThat(task.executor.getWakeupTimeMs()).isEqualTo(101);
+
+    task.executor.setRevision(Revision.LATEST);
+    task.runWords(2, "b:x");
+    assertThat(task.executor.getWakeupTimeMs()).isEqualTo(2);
+  }
+
+  @Test
   void replaysTheBlocksOfAnEarlierRevisionWithTheOriginalRecords() {
     SingleTask task = createTask(Sale::add);
     task.executor.setRevision(Revision.V2);

@@ -32,6 +32,7 @@ final class SingleTask implements ChainOutput {
   final List<Bytes> handoffs = new ArrayList<>();
   final CallGuard guard = new CallGuard(Runnable::run);
   final ChainExecutor executor;
+  int outputShareBytes = BoundedOutput.MAX_BLOCK_BYTES;
 
   SingleTask(Pipeline pipeline) {
     this(pipeline, List.of());
@@ -75,6 +76,7 @@ final class SingleTask implements ChainOutput {
   void runBlock(long timeMs, Input... inputs) {
     guard.beginBlock(null);
     executor.beginBlock(timeMs, timeMs);
+    executor.limitOutputs(outputShareBytes);
     executor.drain(() -> false);
     var reader =
         new BlockReader(
