@@ -28,10 +28,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Watches a worker's loop from another loop. While one call of user code blocks the worker, it
- * keeps the leader from fencing it. At the record timeout it reports the call, abandons it, and interrupts it. If
- * that fails it ends the process, since a JVM cannot stop a thread. A {@link Speculation} is
- * abandoned long before that. A loop that is slow outside user code also stays a member, as long as
- * it uses CPU time.
+ * keeps the leader from fencing it. At the record timeout it reports the call, abandons it, and
+ * interrupts it. If that fails it ends the process, since a JVM cannot stop a thread. A {@link
+ * Speculation} is abandoned long before that. A loop that is slow outside user code also stays a
+ * member, as long as it uses CPU time.
  *
  * <p>It measures time in its own checks, so a pause of the whole process does not count.
  */
@@ -289,7 +289,8 @@ final class Watchdog implements AutoCloseable {
 
     /** {@code abandonedTurn} is null if the call cannot be abandoned. */
     void submitReport(Command report, @Nullable Turn abandonedTurn) {
-      reportSession.submit(report, abandonedTurn == null ? this::endProcess : () -> abandonCall(abandonedTurn));
+      reportSession.submit(
+          report, abandonedTurn == null ? this::endProcess : () -> abandonCall(abandonedTurn));
     }
 
     /** It follows the report, which would be refused once the worker has fenced itself. */

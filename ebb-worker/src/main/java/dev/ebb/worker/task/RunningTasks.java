@@ -10,7 +10,11 @@ import org.jspecify.annotations.Nullable;
 /** The task that each core is executing. Any thread may read it. */
 public final class RunningTasks {
   /** One uninterrupted execution of a task. */
-  public record Turn(TaskId task, CallGuard guard, Supplier<StackTraceElement[]> stackSampler, Runnable interrupter) {}
+  public record Turn(
+      TaskId task,
+      CallGuard guard,
+      Supplier<StackTraceElement[]> stackSampler,
+      Runnable interrupter) {}
 
   private final EventLoop loop;
   private final AtomicReferenceArray<@Nullable Turn> turnsByCore;
@@ -44,7 +48,8 @@ public final class RunningTasks {
   /** Returns the argument for {@link #endTurn}, since a task can change its core in a turn. */
   int beginTurn(ScheduledTask task) {
     turnsByCore.setRelease(
-        task.getCoreIndex(), new Turn(task.getId(), task.getCallGuard(), loop.getStackSampler(), loop.getInterrupter()));
+        task.getCoreIndex(),
+        new Turn(task.getId(), task.getCallGuard(), loop.getStackSampler(), loop.getInterrupter()));
     return task.getCoreIndex();
   }
 
