@@ -68,6 +68,7 @@ final class RecoveryService implements Receiver<RecoveryMessage> {
     var copiedNumbers = new ArrayList<Long>();
     var recoverableEndIndexes = new TreeMap<Long, Long>();
     var damagedNumbers = new ArrayList<Long>();
+    var confirmedNumbers = new ArrayList<Long>();
     var lookups = new ArrayList<CompletableFuture<?>>();
     for (long number : request.numbers()) {
       StoredSegment segment = segments.findSegment(new SegmentId(request.writer(), number));
@@ -85,6 +86,9 @@ final class RecoveryService implements Receiver<RecoveryMessage> {
                       if (segment.isCopy()) {
                         copiedNumbers.add(number);
                       }
+                      if (segment.isConfirmed()) {
+                        confirmedNumbers.add(number);
+                      }
                       recoverableEndIndexes.put(number, segment.getRecoverableEndIndex());
                     }));
       }
@@ -93,7 +97,12 @@ final class RecoveryService implements Receiver<RecoveryMessage> {
         .thenApply(
             _ ->
                 new RecoveryMessage.Sealed(
-                    self, extents, recoverableEndIndexes, copiedNumbers, damagedNumbers));
+                    self,
+                    extents,
+                    recoverableEndIndexes,
+                    copiedNumbers,
+                    damagedNumbers,
+                    confirmedNumbers));
   }
 
   private CompletableFuture<RecoveryMessage> listSegments() {
