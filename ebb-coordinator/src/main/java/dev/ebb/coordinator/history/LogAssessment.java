@@ -6,6 +6,7 @@ import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.metadata.LogMetadata;
 import dev.ebb.cluster.metadata.LogRange;
 import dev.ebb.cluster.metadata.Member;
+import dev.ebb.cluster.metadata.NodeDescriptor;
 import dev.ebb.cluster.metadata.Ownership;
 import dev.ebb.cluster.metadata.RecoveryStep;
 import dev.ebb.coordinator.state.ClusterState;
@@ -42,6 +43,7 @@ final class LogAssessment {
     Stream.concat(inventory.listWriters().stream(), reportedEnds.keySet().stream())
         .distinct()
         .filter(writer -> state.getLog(writer) == null && !deletedWriters.contains(writer))
+        .filter(writer -> !hasJoinedBeforeSnapshot(writer))
         .forEach(writer -> logs.add(createEmptyLog(writer)));
     lostDisks = new LostDisks(state.getMembership(), progress, inventory, logs);
   }
@@ -55,6 +57,18 @@ final class LogAssessment {
             logs.stream().map(this::createAdoption),
             progress.nodes().stream().filter(this::mayHaveUnknownLog).map(this::adoptUnknownLog))
         .toList();
+  }
+
+  /** A join creates the log, so the snapshot lacks that of such a writer only if it was deleted. */
+  private boolean hasJoinedBeforeSnapshot(Incarnation writer) {
+    List<Incarnation> diskUsers = inventory.listDiskUsers(writer.node());
+    int index = diskUsers.indexOf(writer);
+    return progress.origin() != null
+        && progress.origin().members().stream()
+            .map(NodeDescriptor::incarnation)
+            .anyMatch(
+                member ->
+                    member.equals(writer) || (index >= 0 && index < diskUsers.indexOf(member)));
   }
 
   private static LogMetadata createEmptyLog(Incarnation writer) {
