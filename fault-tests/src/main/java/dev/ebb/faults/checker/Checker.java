@@ -59,7 +59,12 @@ public final class Checker {
       case Entry.StateRead read -> readStates.add(read.state());
       case Entry.UnexpectedError error ->
           report.addViolation(Promise.NO_UNEXPECTED_ERRORS, error.toString());
-      case Entry.Fault fault -> faultCounts.merge(fault.kind(), 1, Integer::sum);
+      case Entry.Fault fault -> {
+        faultCounts.merge(fault.kind(), 1, Integer::sum);
+        if (fault.kind().equals(Entry.Fault.LOST_METADATA)) {
+          groupChecker.forgetCommits();
+        }
+      }
       case Entry.Window window -> windows.add(window);
       case Entry.Deploy deploy -> revisionByDeployMs.put(deploy.timeMs(), deploy.revision());
       case Entry.Restore restore -> {

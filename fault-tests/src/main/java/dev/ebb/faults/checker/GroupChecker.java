@@ -29,6 +29,11 @@ final class GroupChecker {
     committedOffsets.put(commit.partition(), commit.offset());
   }
 
+  /** {@code ebb recover} restores the offsets of the last uploaded snapshot. */
+  void forgetCommits() {
+    committedOffsets.clear();
+  }
+
   long countCommittedRecords() {
     return committedOffsets.values().stream().mapToLong(offset -> offset).sum();
   }

@@ -36,12 +36,21 @@ public final class AdminClient {
 
   /** Does what {@code ebb scale} does, and has no effect while there is no leader. */
   public void requestWorkerCount(int workerCount) {
-    var _ =
-        sendRequest(
+    var _ = tryCommitWorkerCount(workerCount);
+  }
+
+  /** Returns whether a leader has committed a request for {@code workerCount} workers. */
+  public boolean tryCommitWorkerCount(int workerCount) {
+    return sendRequest(
             "/scale",
             HttpRequest.newBuilder()
                 .header("Content-Type", "application/json")
-                .POST(HttpRequest.BodyPublishers.ofString("{\"workers\": " + workerCount + "}")));
+                .POST(HttpRequest.BodyPublishers.ofString("{\"workers\": " + workerCount + "}")))
+        .isPresent();
+  }
+
+  public boolean isListening(int nodeId) {
+    return sendToNode(nodeId, "/ready", HttpRequest.newBuilder()) != null;
   }
 
   public boolean isReady(int nodeId) {

@@ -156,6 +156,18 @@ public final class NodeProcess {
     Commands.runProgram("rm", "-rf", dataDirectory.toString());
   }
 
+  /** Moves the Raft log out of the data directory, and keeps the log replicas. */
+  public void removeRaftLog() {
+    Commands.runProgram("rm", "-rf", getRemovedRaftLog());
+    Commands.runProgram("mv", dataDirectory.resolve("raft").toString(), getRemovedRaftLog());
+  }
+
+  /** Replaces the Raft log by that of the last {@link #removeRaftLog}. */
+  public void restoreRaftLog() {
+    Commands.runProgram("rm", "-rf", dataDirectory.resolve("raft").toString());
+    Commands.runProgram("mv", getRemovedRaftLog(), dataDirectory.resolve("raft").toString());
+  }
+
   /** Shrinks the node's file system until only {@code freeBytes} are unused. */
   public void shrinkDisk(long freeBytes) {
     // A size below the usage is refused, so the usage must not grow meanwhile.
@@ -177,6 +189,10 @@ public final class NodeProcess {
 
   public void restoreDiskSize() {
     resizeDisk(DISK_BYTES);
+  }
+
+  private String getRemovedRaftLog() {
+    return mountPoint.resolve("removed-raft").toString();
   }
 
   private String readProcessOutput() {

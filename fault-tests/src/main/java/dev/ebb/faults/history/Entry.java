@@ -73,7 +73,10 @@ public sealed interface Entry {
   /** A failure that no fault excuses, such as a consumer's exception or a node's crash. */
   record UnexpectedError(long timeMs, String message) implements Entry {}
 
-  record Fault(long timeMs, String kind, String description) implements Entry {}
+  record Fault(long timeMs, String kind, String description) implements Entry {
+    /** The kind after which consumer groups may return to earlier offsets. */
+    public static final String LOST_METADATA = "lost_metadata";
+  }
 
   /** A period that has a latency promise, as nothing but {@code condition} disturbs it. */
   record Window(long startMs, long endMs, Condition condition) implements Entry {}

@@ -4,8 +4,11 @@ import dev.ebb.faults.client.Polling;
 import dev.ebb.faults.cluster.Cluster;
 import dev.ebb.faults.cluster.NodeProcess;
 import dev.ebb.faults.cluster.VirtualNetwork;
+import dev.ebb.faults.history.Entry;
 import dev.ebb.faults.history.History;
+import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.TimeoutException;
@@ -31,6 +34,15 @@ final class FaultInjector {
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(100);
 
   private static final Duration COORDINATOR_TIMEOUT = Duration.ofSeconds(60);
+
+  private static final List<FaultKind> SURVIVED_FAULTS =
+      List.of(
+          FaultKind.KILL_LEADER,
+          FaultKind.KILL_WORKER,
+          FaultKind.PAUSE_LEADER,
+          FaultKind.PAUSE_WORKER,
+          FaultKind.ISOLATE_LEADER,
+          FaultKind.ISOLATE_WORKER);
 
   private static final int SIGTERM_EXIT_CODE = 143;
 
@@ -81,6 +93,9 @@ final class FaultInjector {
       case TERMINATE -> terminateNode(victim, victims.subList(1, victims.size()), restartDelay);
       case RESTART_WITHOUT_COORDINATOR -> restartWithoutCoordinator(victim, outage, restartDelay);
       case REPLACE_COORDINATOR -> replaceCoordinator(victim, restartDelay);
+      case REGROW_COORDINATORS -> regrowCoordinators(victims, outage, restartDelay);
+      case RECOVER_METADATA -> recoverMetadata(victim, restartDelay);
+      case DRAIN -> drainNode(victim);
       case EMPTY_DISK -> restartNodes(victims, restartDelay, victim::deleteData);
       case OLD_DISK -> restartNodes(victims, restartDelay, victim::restoreBackup);
       case PAUSE_WORKER, PAUSE_LEADER, PAUSE_IN_MIGRATION -> {
@@ -139,12 +154,14 @@ final class FaultInjector {
 
   private List<NodeProcess> selectVictims(FaultKind kind) throws InterruptedException {
     return switch (kind) {
-      case KILL_WORKER, PAUSE_WORKER, ISOLATE_WORKER, DROP_CLIENT_RESPONSES, STORE_OUTAGE ->
+      case KILL_WORKER, PAUSE_WORKER, ISOLATE_WORKER, DROP_CLIENT_RESPONSES, STORE_OUTAGE, DRAIN ->
           List.of(selector.selectWorker());
       case KILL_LEADER, PAUSE_LEADER, ISOLATE_LEADER -> List.of(selector.selectLeader());
       case PARTITION_ONE_WAY, RESET_CONNECTIONS -> List.of(selector.selectAny(cluster.getNodes()));
-      case RESTART_WITHOUT_COORDINATOR, REPLACE_COORDINATOR ->
+      case RESTART_WITHOUT_COORDINATOR, REPLACE_COORDINATOR, RECOVER_METADATA ->
           List.of(selector.selectAny(cluster.getCoordinators()));
+      case REGROW_COORDINATORS ->
+          listOtherCoordinators(selector.selectAny(cluster.getCoordinators()));
       case KILL_ALL, PARTITION_RANDOM_LINKS -> cluster.getNodes();
       case KILL_MIGRATION_SOURCE -> selectInMigration(VictimSelector.Migration::source);
       case KILL_MIGRATION_TARGET -> selectInMigration(VictimSelector.Migration::target);
@@ -215,8 +232,13 @@ final class FaultInjector {
     waitUntilAllVote();
     absent.killProcess();
     outage.await();
-    restartNodes(List.of(restarted), restartDelay, () -> {});
+    if (random.nextBoolean()) {
+      restartNodes(List.of(restarted), restartDelay, () -> {});
+    } else {
+      terminateNode(restarted, List.of(), restartDelay);
+    }
     waitUntilJoined(restarted);
+    waitUntilCommitted();
     absent.startProcess();
   }
 
@@ -230,21 +252,89 @@ final class FaultInjector {
     restartNodes(List.of(node), restartDelay, node::deleteData);
     waitUntilJoined(node);
     changeCoordinators("add", node);
+    verifyCommitUnderFault();
+  }
+
+  private void regrowCoordinators(List<NodeProcess> nodes, Wait outage, Wait restartDelay)
+      throws InterruptedException, TimeoutException {
+    waitUntilAllVote();
+    nodes.forEach(node -> changeCoordinators("remove", node));
+    for (NodeProcess node : nodes) {
+      restartNodes(List.of(node), restartDelay, node::removeRaftLog);
+      waitUntilJoined(node);
+    }
+    nodes.forEach(node -> changeCoordinators("add", node));
+    restartWithoutCoordinator(selector.selectAny(cluster.getCoordinators()), outage, restartDelay);
+  }
+
+  private void recoverMetadata(NodeProcess returning, Wait restartDelay)
+      throws InterruptedException, TimeoutException {
+    waitUntilAllVote();
+    List<NodeProcess> coordinators = cluster.getCoordinators();
+    restartNodes(
+        coordinators, restartDelay, () -> coordinators.forEach(NodeProcess::removeRaftLog));
+    history.appendFault(Entry.Fault.LOST_METADATA, coordinators.toString());
+    NodeProcess contact = selectOtherCoordinator(returning);
+    waitUntil(contact + " answers", () -> cluster.getAdmin().isListening(contact.getId()));
+    runCommand("recover", contact);
+    if (random.nextBoolean()) {
+      waitUntilAllVote();
+      restartNodes(List.of(returning), restartDelay, returning::restoreRaftLog);
+    }
+    verifyCommitUnderFault();
+  }
+
+  private void drainNode(NodeProcess node) throws InterruptedException, TimeoutException {
+    waitUntilAllVote();
+    String id = Integer.toString(node.getId());
+    if (tryRunCommand("drain", node, id, "--timeout=" + DRAIN_TIMEOUT.toSeconds() + "s")) {
+      injectFault(selector.selectAny(SURVIVED_FAULTS), this::waitUntilCommitted);
+    }
+    waitUntilCommitted();
+    // It is refused if the node has been released, or has restarted.
+    tryRunCommand("drain", selectOtherCoordinator(node), id, "--cancel");
+  }
+
+  /** An accepted command must leave a cluster that commits while any one node has failed. */
+  private void verifyCommitUnderFault() throws InterruptedException, TimeoutException {
+    waitUntilAllVote();
+    injectFault(selector.selectAny(SURVIVED_FAULTS), this::waitUntilCommitted);
+  }
+
+  private void waitUntilCommitted() throws InterruptedException, TimeoutException {
+    waitUntil(
+        "a command is committed",
+        () -> cluster.getAdmin().tryCommitWorkerCount(cluster.getSize().maxWorkerCount()));
   }
 
   private void changeCoordinators(String action, NodeProcess node) {
-    cluster.runEbb(
-        "coordinators",
-        List.of(
-            action,
-            Integer.toString(node.getId()),
-            "--url=" + selectOtherCoordinator(node).getAdminUrl(),
-            "--credentials=" + cluster.getAdminCredentials()));
+    runCommand(
+        "coordinators", selectOtherCoordinator(node), action, Integer.toString(node.getId()));
+  }
+
+  private boolean tryRunCommand(String name, NodeProcess contact, String... arguments) {
+    try {
+      runCommand(name, contact, arguments);
+      return true;
+    } catch (UncheckedIOException failure) {
+      history.appendFault("failed_" + name, String.valueOf(failure.getMessage()));
+      return false;
+    }
+  }
+
+  private void runCommand(String name, NodeProcess contact, String... arguments) {
+    var options = new ArrayList<>(List.of(arguments));
+    options.add("--url=" + contact.getAdminUrl());
+    options.add("--credentials=" + cluster.getAdminCredentials());
+    cluster.runEbb(name, options);
   }
 
   private NodeProcess selectOtherCoordinator(NodeProcess excluded) {
-    return selector.selectAny(
-        cluster.getCoordinators().stream().filter(node -> !node.equals(excluded)).toList());
+    return selector.selectAny(listOtherCoordinators(excluded));
+  }
+
+  private List<NodeProcess> listOtherCoordinators(NodeProcess excluded) {
+    return cluster.getCoordinators().stream().filter(node -> !node.equals(excluded)).toList();
   }
 
   private void waitUntilAllVote() throws InterruptedException, TimeoutException {

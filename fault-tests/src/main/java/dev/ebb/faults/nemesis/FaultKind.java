@@ -9,10 +9,16 @@ public enum FaultKind {
   KILL_LEADER_IN_MIGRATION(2),
   KILL_TWO(2),
   KILL_ALL(1),
-  /** Restarts a coordinator while another is down. The two must elect a leader. */
+  /** Kills or terminates a coordinator while another is down. The two must elect a leader. */
   RESTART_WITHOUT_COORDINATOR(2),
   /** Removes a running or a killed coordinator, and adds it again with no files. */
   REPLACE_COORDINATOR(2),
+  /** Removes two coordinators, and adds them again with no Raft logs. */
+  REGROW_COORDINATORS(1),
+  /** Deletes all Raft logs, and runs {@code ebb recover}. One of them may return afterwards. */
+  RECOVER_METADATA(1),
+  /** Runs {@code ebb drain}, and cancels it after another fault. */
+  DRAIN(2),
   /** Drains a node by SIGTERM. In half of the cases another node is killed meanwhile. */
   TERMINATE(3),
   PAUSE_WORKER(2),
@@ -63,6 +69,9 @@ public enum FaultKind {
           KILL_ALL,
           RESTART_WITHOUT_COORDINATOR,
           REPLACE_COORDINATOR,
+          REGROW_COORDINATORS,
+          RECOVER_METADATA,
+          DRAIN,
           TERMINATE,
           PARTITION_RANDOM_LINKS,
           DROP_CLIENT_RESPONSES,
@@ -81,7 +90,10 @@ public enum FaultKind {
     // A process that is starting exits if it cannot reach the store.
     return this == STORE_OUTAGE
         || this == RESTART_WITHOUT_COORDINATOR
-        || this == REPLACE_COORDINATOR;
+        || this == REPLACE_COORDINATOR
+        || this == REGROW_COORDINATORS
+        || this == RECOVER_METADATA
+        || this == DRAIN;
   }
 
   boolean losesData() {
