@@ -68,7 +68,7 @@ final class FakeNode implements ControlPlane.Listener {
     var replica = new LogReplica(loop, network, machine.getDisk("log"), incarnation);
     var descriptor = Fixtures.createDescriptor(incarnation, network.getAddress(), isCoordinator);
     var coordinators = new CoordinatorList(cluster.listAddresses());
-    coordinators.setWitness(new PositionWitness(machine.getDisk("memory"), "position"));
+    coordinators.setWitness(new PositionWitness(machine.getMemory(), "position"));
     loop.whenComplete(
         CoordinatorClient.join(loop, network, coordinators, descriptor, isStandby),
         joined -> {
