@@ -6,5 +6,5 @@
 renewed its lease and bound the answer's JSON, in a cold JVM. A kill in that gap left the connector to its lease of 5 s: in 6 of 7 kills right after the start, against 0 of 7 two seconds
 later, which took 21 to 42 ms. The source's confirmations were true, so no record could be late. The status then named the stopped source, as it does whether or not a window is open.
 
-**Fix.** The command renews before it starts the connector, so the attachment follows at once. The server also looks for a disconnect after its own call to the leader (`ConnectorRoutesTest`). A kill in the milliseconds between two attachments still waits for the lease. Releasing whenever
-the connection closes would end that, but a proxy may close it after each request. The test assumed a synchronous stop, and now waits for the stop before it sends.
+**Fix.** The command renews before it starts the connector, so the attachment follows at once. The server also looks for a disconnect after its own call to the leader (`ConnectorRoutesTest`). The command holds a second sequence of attachments on another connection, which covers the gaps of the first (`ConnectorFollowerTest`). Releasing whenever
+the connection closes would be simpler, but a proxy may close it after each request. The test assumed a synchronous stop, and now waits for the stop before it sends.

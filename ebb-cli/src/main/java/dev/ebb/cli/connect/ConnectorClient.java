@@ -58,6 +58,11 @@ final class ConnectorClient implements AutoCloseable {
         });
   }
 
+  /** Returns a client with connections of its own, which a failure of this one does not close. */
+  ConnectorClient createSibling() {
+    return new ConnectorClient(clients);
+  }
+
   /** Renews the lease of {@code definition}, after the server has waited for a moment. */
   ConnectorStatus.Lease stayAttached(ConnectorDefinition definition)
       throws IOException, InterruptedException {

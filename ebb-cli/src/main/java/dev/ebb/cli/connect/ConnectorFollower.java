@@ -33,10 +33,33 @@ final class ConnectorFollower {
   int runConnector() throws IOException, InterruptedException {
     // A new JVM is slow to decode its first lease, and no attachment would show a kill meanwhile.
     String clusterId = client.renewLease(definition).clusterId();
-    startConnector();
-    if (!definition.isDetached()) {
-      Runtime.getRuntime().addShutdownHook(new Thread(this::releaseConnector));
+    if (definition.isDetached()) {
+      startConnector();
+      return followConnector(clusterId);
     }
+    Thread attachment = Thread.ofVirtual().start(this::holdSecondAttachment);
+    try {
+      startConnector();
+      Runtime.getRuntime().addShutdownHook(new Thread(this::releaseConnector));
+      return followConnector(clusterId);
+    } finally {
+      attachment.interrupt();
+    }
+  }
+
+  /** The server notices a kill only during an attachment, and one sequence of them has gaps. */
+  private void holdSecondAttachment() {
+    try (ConnectorClient sibling = client.createSibling()) {
+      while (!isReleased) {
+        sibling.stayAttached(definition);
+      }
+    } catch (IOException | InterruptedException _) {
+      // The command has ended, or its other requests report the failure.
+    }
+  }
+
+  private int followConnector(String firstClusterId) throws IOException, InterruptedException {
+    String clusterId = firstClusterId;
     while (true) {
       ConnectorStatus.Lease lease = client.stayAttached(definition);
       if (!definition.isSource() && !lease.clusterId().equals(clusterId)) {

@@ -13,6 +13,8 @@ import dev.ebb.coordinator.ConnectorStatus;
 import java.io.IOException;
 import java.net.URI;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Timeout;
@@ -32,17 +34,7 @@ class ConnectorFollowerTest {
   @ValueSource(strings = {"retrying", "failed"})
   void detachesFromAConnectorWithAProblemOnceItIsPrepared(String state) throws Exception {
     preparedState = state;
-    var definition =
-        new ConnectorDefinition(
-            "sink",
-            "http",
-            "alerts",
-            "pager",
-            1,
-            /* isDetached= */ true,
-            null,
-            new ConnectorDefinition.Options(false, false, null, List.of()),
-            ConnectorDefinition.Settings.NONE);
+    ConnectorDefinition definition = createDefinition(/* isDetached= */ true);
     HttpServer server = MockHttpServers.startServer(this::sendLease);
     URI url = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
     try (var client = new ConnectorClient(() -> new AdminClient(url, null))) {
@@ -54,6 +46,45 @@ class ConnectorFollowerTest {
     // The server notices a killed command only during an attachment.
     assertThat(requestPaths)
         .containsSequence(ConnectorRoutes.START_PATH, ConnectorRoutes.ATTACHMENT_PATH + "sink");
+  }
+
+  /** The server answers the start only while it holds an attachment. */
+  @Test
+  void staysAttachedBetweenItsRequests() throws Exception {
+    var isAttached = new CompletableFuture<Void>();
+    preparedState = "stopped";
+    HttpServer server =
+        MockHttpServers.startServer(
+            exchange -> {
+              String path = exchange.getRequestURI().getPath();
+              if (path.startsWith(ConnectorRoutes.ATTACHMENT_PATH)) {
+                isAttached.complete(null);
+              } else if (path.equals(ConnectorRoutes.START_PATH)) {
+                isAttached.join();
+              }
+              sendLease(exchange);
+            });
+    URI url = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+    try (var client = new ConnectorClient(() -> new AdminClient(url, null))) {
+      var follower = new ConnectorFollower(client, createDefinition(/* isDetached= */ false), List.of());
+
+      assertThat(follower.runConnector()).isZero();
+    } finally {
+      server.stop(0);
+    }
+  }
+
+  private static ConnectorDefinition createDefinition(boolean isDetached) {
+    return new ConnectorDefinition(
+        "sink",
+        "http",
+        "alerts",
+        "pager",
+        1,
+        isDetached,
+        null,
+        new ConnectorDefinition.Options(false, false, null, List.of()),
+        ConnectorDefinition.Settings.NONE);
   }
 
   /** Reports "stopped" after too many polls, so that the command ends in any case. */
