@@ -16,7 +16,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Finds the offsets at which a source starts. A copier fails at an offset that retention has
- * deleted, so only a first run and a rewind take the oldest record for the first one.
+ * deleted, so only a first run takes the oldest record for the first one.
  */
 record StartPlanner(String topicId, boolean allowsLoss, long nowMs, OffsetLister kafka) {
   private static final Logger LOG = LoggerFactory.getLogger(StartPlanner.class);
@@ -100,8 +100,14 @@ record StartPlanner(String topicId, boolean allowsLoss, long nowMs, OffsetLister
     return new SourceAssignment(topicId, startTimeMs, startPositions);
   }
 
-  /** Returns how far each partition is, with the start positions that no task has stored yet. */
+  /**
+   * Returns how far each partition is, with the start positions that no task has stored yet. Only a
+   * source without {@code starts} has partitions without a position.
+   */
   static List<SourcePosition> applyStarts(List<SourcePosition> positions, List<Long> starts) {
+    if (starts.isEmpty()) {
+      return positions;
+    }
     return IntStream.range(0, positions.size())
         .mapToObj(
             index ->
@@ -139,8 +145,9 @@ record StartPlanner(String topicId, boolean allowsLoss, long nowMs, OffsetLister
     var startPositions = new ArrayList<Long>();
     for (int index = 0; index < positions.size(); index++) {
       SourcePosition current = positions.get(index);
-      long maxOffset =
-          allowsLoss ? Long.MAX_VALUE : Math.max(current.offset(), oldestOffsets.get(index));
+      long reachedOffset =
+          current.offset() == SourceWriter.NO_OFFSET ? oldestOffsets.get(index) : current.offset();
+      long maxOffset = allowsLoss ? Long.MAX_VALUE : reachedOffset;
       var rewound =
           new SourcePosition(Math.min(offsets.get(index), maxOffset), truncationCount, null, false);
       startPositions.add(

@@ -85,7 +85,7 @@ class StartPlannerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"false, 12 10 10", "true, 15 15 15"})
+  @CsvSource({"false, 12 5 10", "true, 15 15 15"})
   void rewindSkipsRetainedRecordsOnlyIfLossIsAllowed(boolean allowsLoss, String expectedOffsets)
       throws Exception {
     List<SourcePosition> positions = List.of(COPIED, new SourcePosition(5, 0, null, false), NONE);
@@ -93,6 +93,17 @@ class StartPlannerTest {
     assertThat(createPlanner(allowsLoss).createRewind(15_000, 1, positions).startPositions())
         .map(encoded -> Long.toString(SourcePosition.decodeStart(encoded, false).offset()))
         .containsExactly(expectedOffsets.split(" "));
+  }
+
+  @Test
+  void rewindPassesDeletedRecordsOnlyBeforeTheFirstStart() throws Exception {
+    List<SourcePosition> positions = StartPlanner.applyStarts(List.of(NONE, NONE), List.of(0L));
+    List<SourcePosition> unstarted = StartPlanner.applyStarts(List.of(NONE), List.of());
+
+    assertThat(List.of(positions, unstarted))
+        .flatMap(each -> createPlanner(false).createRewind(0, 1, each).startPositions())
+        .map(encoded -> SourcePosition.decodeStart(encoded, false).offset())
+        .containsExactly(0L, 0L, 10L);
   }
 
   @Test
