@@ -11,3 +11,8 @@
 **A failed first attempt** looked for the outage among a source's causes, which the wrapper around plugins had already reduced to a text. Only the rerun on real processes showed that.
 
 **Cost.** The command of a sink that has run before waits, and prints the error, if its new address is wrong.
+
+## Two further outages
+
+Another independent test stopped the broker together with its host name. Kafka's clients then throw a `ConfigException` without a cause, which was no outage, and the repeated commands stopped a source and a sink.
+By reading, a failed download of a plugin did the same. Both are now `retrying` (`LoadedSettingsTest`).

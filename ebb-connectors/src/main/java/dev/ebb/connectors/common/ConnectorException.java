@@ -12,6 +12,8 @@ import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.apache.kafka.common.config.ConfigException;
+import org.apache.kafka.common.errors.BootstrapResolutionException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 
@@ -21,6 +23,10 @@ public final class ConnectorException extends RuntimeException {
 
   /** A failed connection, exhausted resources, a lock's or statement's timeout, or a shutdown. */
   private static final Pattern SQL_OUTAGE_STATE = Pattern.compile("(08|53|57)...|55P03");
+
+  /** Kafka's clients report a failed lookup without its cause. */
+  private static final Pattern UNRESOLVED_BROKERS =
+      Pattern.compile("No resolvable bootstrap urls|Unknown host in");
 
   private final Severity severity;
 
@@ -53,6 +59,9 @@ public final class ConnectorException extends RuntimeException {
                       SQL_OUTAGE_STATE.matcher(String.valueOf(sql.getSQLState())).matches();
                   case RetriableException _ -> !(cause instanceof UnknownTopicOrPartitionException);
                   case SocketException _, SocketTimeoutException _, UnknownHostException _ -> true;
+                  case BootstrapResolutionException _ -> true;
+                  case ConfigException config ->
+                      UNRESOLVED_BROKERS.matcher(String.valueOf(config.getMessage())).lookingAt();
                   default -> false;
                 });
   }

@@ -32,7 +32,12 @@ public final class LoadedSettings implements AutoCloseable {
       throws IOException {
     var plugins = new ArrayList<byte[]>();
     for (String hash : settings.pluginHashes()) {
-      plugins.add(content.getContent(hash));
+      try {
+        plugins.add(content.getContent(hash));
+      } catch (IOException failure) {
+        // The command has uploaded it, so no operator must correct anything.
+        throw ConnectorException.createOutage(new IOException("cannot download a plugin", failure));
+      }
     }
     directory = Files.createTempDirectory(Files.createDirectories(parentDirectory), "");
     var urls = new ArrayList<URL>();

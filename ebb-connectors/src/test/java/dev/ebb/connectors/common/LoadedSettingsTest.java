@@ -6,6 +6,13 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import dev.ebb.cluster.catalog.ConnectorDefinition;
 import dev.ebb.cluster.control.ConnectorReport.Problem;
 import dev.ebb.cluster.control.ConnectorReport.Severity;
+import dev.ebb.deploy.ContentStore;
+import dev.ebb.state.objects.DirectoryObjectStore;
+import java.util.Map;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.config.ConfigException;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -54,6 +61,29 @@ class LoadedSettingsTest {
                             })))
         .map(ConnectorException::isOutage)
         .containsExactly(true, false);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "No resolvable bootstrap urls given in bootstrap.servers, true",
+    "Unknown host in bootstrap.servers: kafka:9092, true",
+    "Invalid url in bootstrap.servers: kafka, false"
+  })
+  void countsAnUnresolvedBrokerAsAnOutage(String message, boolean isOutage) {
+    var failure = new KafkaException("Failed to create a client", new ConfigException(message));
+
+    assertThat(ConnectorException.isOutage(failure)).isEqualTo(isOutage);
+  }
+
+  @Test
+  void retriesAPluginThatTheStoreDoesNotReturn(@TempDir Path directory) throws IOException {
+    var withPlugin = new ConnectorDefinition.Settings(Map.of(), Map.of(), List.of("hash"));
+    var content = new ContentStore(new DirectoryObjectStore(directory));
+
+    Throwable failure = catchThrowable(() -> new LoadedSettings(withPlugin, content, directory));
+
+    assertThat(ConnectorException.toProblem(failure, Severity.FAILED).severity())
+        .isEqualTo(Severity.RETRYING);
   }
 
   @Test
