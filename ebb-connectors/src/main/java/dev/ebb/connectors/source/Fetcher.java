@@ -61,6 +61,12 @@ final class Fetcher {
    */
   void fetchRecords(List<PartitionCopier> copiers, int partitionCount) {
     Brokers.Topic topic = brokers.getTopic();
+    for (PartitionCopier copier : copiers) {
+      if (!topic.leaders().containsKey(copier.getPartition().partition())) {
+        copier.handleFailure(
+            new Problem(Severity.RETRYING, copier.getPartition() + " has no leader in Kafka"));
+      }
+    }
     groupByLeader(copiers, topic)
         .forEach(
             (node, led) -> {

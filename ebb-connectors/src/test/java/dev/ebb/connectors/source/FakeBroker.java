@@ -148,6 +148,7 @@ final class FakeBroker implements Brokers {
   Uuid topicId = TOPIC_ID;
   long connectionCount;
   boolean isDown;
+  int leaderlessPartition = -1;
 
   /** The partitions that the client's metadata has. */
   private int knownPartitionCount = logs.size();
@@ -156,6 +157,7 @@ final class FakeBroker implements Brokers {
   public Topic getTopic() {
     Map<Integer, Leader> leaders =
         IntStream.range(0, knownPartitionCount)
+            .filter(index -> index != leaderlessPartition)
             .boxed()
             .collect(Collectors.toMap(index -> index, _ -> new Leader(NODE, Optional.empty())));
     return new Topic(Errors.NONE, topicId, knownPartitionCount, leaders, List.of(NODE));

@@ -309,6 +309,19 @@ class KafkaSourceTest {
   }
 
   @Test
+  void reportsAPartitionWithoutALeaderUntilItHasOne() {
+    restartSource(false);
+    broker.leaderlessPartition = 0;
+    simulation.runFor(Duration.ofSeconds(1));
+    assertThat(listProblems()).contains("RETRYING", "in-0 has no leader");
+
+    broker.leaderlessPartition = -1;
+    simulation.runFor(Duration.ofSeconds(1));
+
+    assertThat(source.takeProgress().problems()).isEmpty();
+  }
+
+  @Test
   void copiesNothingOfATopicThatWasCreatedAgain() {
     restartSource(false);
     broker.topicId = new Uuid(3, 4);
