@@ -14,9 +14,9 @@ import java.io.IOException;
 import java.net.URI;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.Test;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -66,7 +66,8 @@ class ConnectorFollowerTest {
             });
     URI url = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
     try (var client = new ConnectorClient(() -> new AdminClient(url, null))) {
-      var follower = new ConnectorFollower(client, createDefinition(/* isDetached= */ false), List.of());
+      var follower =
+          new ConnectorFollower(client, createDefinition(/* isDetached= */ false), List.of());
 
       assertThat(follower.runConnector()).isZero();
     } finally {

@@ -273,18 +273,7 @@ final class SinkPartition {
 
   /** Returns the lag, or that of the previous call if the partition cannot be read at once. */
   long measureLag() {
-    services
-        .outputs()
-        .fetch(
-            topic,
-            index,
-            offset,
-            1,
-            result ->
-                lagRecords =
-                    result instanceof FetchResult.Records fetched
-                        ? Math.max(0, fetched.endOffset() - fetched.baseOffset())
-                        : lagRecords);
+    services.outputs().countRecordsFrom(topic, index, offset, count -> lagRecords = count);
     return lagRecords;
   }
 

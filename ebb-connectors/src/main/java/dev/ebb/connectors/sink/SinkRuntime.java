@@ -32,6 +32,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Runs a sink on one worker: in one lane if it is transactional, and else in one per partition. */
 public final class SinkRuntime implements ConnectorRuntime {
@@ -46,6 +47,9 @@ public final class SinkRuntime implements ConnectorRuntime {
   private final Map<Integer, SinkLane> lanes = new HashMap<>();
   private final List<CompletableFuture<Void>> stoppingLanes = new ArrayList<>();
   private Set<Incarnation> liveWorkers = Set.of();
+
+  /** Non-null during the preparation, which has no lanes. */
+  private @Nullable LagMeter lagMeter;
 
   private SinkRuntime(ConnectorEnvironment environment, LoadedSettings settings, Sink sink) {
     this.environment = environment;
@@ -103,8 +107,11 @@ public final class SinkRuntime implements ConnectorRuntime {
   public void assignPartitions(
       Connector connector, TopicDescriptor topic, Map<Integer, Integer> epochsByPartition) {
     if (needsPreparation(connector)) {
+      lagMeter = lagMeter != null ? lagMeter : new LagMeter(createServices(connector));
+      lagMeter.assignPartitions(topic, epochsByPartition.keySet());
       return;
     }
+    lagMeter = null;
     boolean isShared = sink instanceof TransactionalSink;
     Set<Integer> partitions = epochsByPartition.keySet();
     Set<Integer> laneIds = isShared ? Set.of(SHARED_LANE) : partitions;
@@ -123,6 +130,9 @@ public final class SinkRuntime implements ConnectorRuntime {
 
   @Override
   public Progress takeProgress() {
+    if (lagMeter != null) {
+      return new Progress(lagMeter.measureLag(), 0, List.of());
+    }
     List<Progress> parts = lanes.values().stream().map(SinkLane::takeProgress).toList();
     return new Progress(
         parts.stream().mapToLong(Progress::lagRecords).sum(),

@@ -91,7 +91,7 @@ class SinkLaneTest {
       }
       for (int laneId : laneIds) {
         lanes
-            .computeIfAbsent(laneId, _ -> createLane(this))
+            .computeIfAbsent(laneId, _ -> new SinkLane(createServices(this)))
             .assignPartitions(FakeOutputs.TOPIC, isShared ? partitions : Set.of(laneId));
       }
     }
@@ -518,6 +518,22 @@ class SinkLaneTest {
     assertThat(second.takeProgress().lagRecords()).isEqualTo(7);
   }
 
+  @Test
+  void measuresTheLagWithoutTheTargetDuringAPreparation() {
+    startSink(Kind.COMPARING, false, List.of());
+    outputs.appendRecords(0, 10);
+    Worker worker = startWorker();
+    worker.assignPartitions(Set.of(0));
+    simulation.runFor(SETTLING_TIME);
+    worker.killMachine();
+    outputs.appendRecords(0, 7);
+    var meter = new LagMeter(createServices(startWorker()));
+    meter.assignPartitions(FakeOutputs.TOPIC, Set.of(0, 1));
+    simulation.runFor(SETTLING_TIME);
+
+    assertThat(meter.measureLag()).isEqualTo(7);
+  }
+
   private void startSink(Kind kind, boolean allowsLoss, List<String> skippedIds) {
     sinkKind = kind;
     sink = target.createSink(kind);
@@ -540,7 +556,7 @@ class SinkLaneTest {
     return new Worker();
   }
 
-  private SinkLane createLane(Worker worker) {
+  private SinkServices createServices(Worker worker) {
     String prefix = worker.machine.getHost() + "/" + ++writerCount + "/";
     EventLoop loop = worker.machine.getLoop();
     Executor network =
@@ -554,18 +570,16 @@ class SinkLaneTest {
             return delayed.thenCompose(_ -> loop.offload(call));
           }
         };
-    return new SinkLane(
-        new SinkServices(
-            loop,
-            outputs.createReader(loop),
-            coordinators.createClient(network),
-            FakeTarget.CLUSTER_ID,
-            connector,
-            sink,
-            calls,
-            () -> prefix + ++writerCount,
-            writerId ->
-                !writerId.startsWith(prefix) && !killedHosts.contains(writerId.split("/")[0]),
-            worker.lanes::size));
+    return new SinkServices(
+        loop,
+        outputs.createReader(loop),
+        coordinators.createClient(network),
+        FakeTarget.CLUSTER_ID,
+        connector,
+        sink,
+        calls,
+        () -> prefix + ++writerCount,
+        writerId -> !writerId.startsWith(prefix) && !killedHosts.contains(writerId.split("/")[0]),
+        worker.lanes::size);
   }
 }

@@ -34,6 +34,7 @@ public final class OutputPartition {
   public static final long BASE_OFFSET_MARGIN = 1_000_000;
 
   private static final int CHUNK_BYTES = 32 << 10;
+  private static final int MIN_RECORD_BYTES = 8;
   private static final long BASE_OFFSET_KEY = Long.MIN_VALUE;
   private static final int MAX_CHUNKS_PER_DELETION = 10_000;
 
@@ -303,6 +304,25 @@ public final class OutputPartition {
   }
 
   /**
+   * Returns the number of readable records from {@code offset} on. It also counts a gap that is
+   * smaller than the number of records that the bytes around it could hold.
+   *
+   * @throws dev.ebb.state.StateUnavailableException if a chunk must be fetched first
+   */
+  public long countRecordsFrom(long offset) {
+    long firstOffset = skipGap(Math.max(offset, startOffset));
+    if (!Discontinuity.hasSkipped(readableEndOffset)) {
+      return Math.max(0, readableEndOffset - firstOffset);
+    }
+    long chunk = findChunk(header -> header.endOffset() > firstOffset);
+    return chunk == readableChunkCount
+        ? 0
+        : readHeader(chunk).endOffset()
+            - firstOffset
+            + countRecordsAfter(chunk, readableChunkCount - 1);
+  }
+
+  /**
    * Reads what {@link #skipAhead} needs.
    *
    * @throws dev.ebb.state.StateUnavailableException if a count must be fetched first
@@ -412,6 +432,21 @@ public final class OutputPartition {
       }
     }
     return low;
+  }
+
+  /** Bisects a range that has more offsets than its bytes can have records. */
+  private long countRecordsAfter(long chunk, long lastChunk) {
+    Header start = readHeader(chunk);
+    Header end = readHeader(lastChunk);
+    long offsetCount = end.endOffset() - start.endOffset();
+    if (offsetCount <= (end.writtenBytes() - start.writtenBytes()) / MIN_RECORD_BYTES) {
+      return offsetCount;
+    }
+    if (lastChunk == chunk + 1) {
+      return end.endOffset() - skipGap(start.endOffset());
+    }
+    long middle = (chunk + lastChunk) / 2;
+    return countRecordsAfter(chunk, middle) + countRecordsAfter(middle, lastChunk);
   }
 
   private Header readHeader(long chunk) {

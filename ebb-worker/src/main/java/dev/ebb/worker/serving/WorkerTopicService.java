@@ -23,6 +23,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Serves the partitions whose tasks a worker runs. */
@@ -208,6 +209,20 @@ public final class WorkerTopicService extends RoutingTopicService implements Aut
               output.getStartOffset(),
               endOffset);
         });
+  }
+
+  @Override
+  public void countRecordsFrom(
+      TopicDescriptor topic, int partition, long offset, LongConsumer callback) {
+    readPartition(
+        topic,
+        partition,
+        result -> {
+          if (result instanceof FetchResult.Records counted) {
+            callback.accept(counted.endOffset());
+          }
+        },
+        output -> new FetchResult.Records(0, List.of(), 0, output.countRecordsFrom(offset)));
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.ebb.worker.topic;
 import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.worker.topic.TopicService.TopicDescriptor;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
 /** Reads the partitions of output topics. Calls and callbacks are on the worker's loop. */
 public interface OutputReader {
@@ -24,6 +25,24 @@ public interface OutputReader {
    */
   void findOffset(
       TopicDescriptor topic, int partition, long timestampMs, Consumer<FetchResult> callback);
+
+  /**
+   * Passes the number of records from {@code offset} on to {@code callback}, unless the partition
+   * cannot be read. Only the partition's owner can leave out the gaps in their offsets.
+   */
+  default void countRecordsFrom(
+      TopicDescriptor topic, int partition, long offset, LongConsumer callback) {
+    fetch(
+        topic,
+        partition,
+        offset,
+        1,
+        result -> {
+          if (result instanceof FetchResult.Records fetched) {
+            callback.accept(Math.max(0, fetched.endOffset() - fetched.baseOffset()));
+          }
+        });
+  }
 
   /** Calls {@code callback} once, when the partition gains records or leaves this worker. */
   Cancellable watchPartition(TopicDescriptor topic, int partition, Runnable callback);

@@ -68,6 +68,23 @@ class OutputPartitionTest {
   }
 
   @Test
+  void countsNoGapAmongTheRecordsFromAnOffset() {
+    long restoredOffset = 1_800_000_000_000_000L;
+    long secondOffset = restoredOffset + 60_000_000;
+    partition.skipTo(restoredOffset);
+    assertThat(partition.countRecordsFrom(7)).isEqualTo(RECORD_COUNT - 7);
+
+    writeRecords();
+    partition.skipTo(secondOffset);
+    writeRecords();
+
+    for (int index = 0; index <= RECORD_COUNT; index += 10) {
+      assertThat(partition.countRecordsFrom(index)).isEqualTo(3L * RECORD_COUNT - index);
+      assertThat(partition.countRecordsFrom(secondOffset + index)).isEqualTo(RECORD_COUNT - index);
+    }
+  }
+
+  @Test
   void readsFromEveryOffset() {
     for (int offset = 0; offset < RECORD_COUNT; offset++) {
       assertThat(partition.read(offset, 1).getFirst().timestampMs()).isEqualTo(10L * offset);
