@@ -2,6 +2,8 @@ package dev.ebb.worker.task;
 
 import dev.ebb.runtime.graph.Speculation;
 import dev.ebb.runtime.graph.Topology;
+import dev.ebb.runtime.keyed.TaskState;
+import dev.ebb.runtime.operator.CallGuard;
 import dev.ebb.runtime.operator.ChainExecutor;
 import dev.ebb.runtime.operator.FirstKeyCheck;
 import dev.ebb.worker.format.Block;
@@ -10,6 +12,8 @@ import dev.ebb.worker.input.BlockReader;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,12 +28,27 @@ final class SpillKeyCheck {
     REFUSED
   }
 
-  private final Task task;
+  private final AdmittingTask task;
+  private final TaskLifecycle lifecycle;
+  private final TaskState state;
+  private final CallGuard callGuard;
+  private final Predicate<Consumer<BooleanSupplier>> turnRunner;
   private final TaskServices services;
   private boolean isEnabled;
   private @Nullable Job job;
 
-  SpillKeyCheck(Task task, TaskServices services) {
+  /** {@code turnRunner} is {@link TaskScheduler#tryRunExtraTurn} for {@code task}. */
+  SpillKeyCheck(
+      AdmittingTask task,
+      TaskServices services,
+      TaskLifecycle lifecycle,
+      TaskState state,
+      CallGuard callGuard,
+      Predicate<Consumer<BooleanSupplier>> turnRunner) {
+    this.lifecycle = lifecycle;
+    this.state = state;
+    this.callGuard = callGuard;
+    this.turnRunner = turnRunner;
     this.task = task;
     this.services = services;
   }
@@ -60,7 +79,7 @@ final class SpillKeyCheck {
 
   /** Returns null if no batch can be checked. A search for a skipped call fails all others. */
   private @Nullable Topology findTopology() {
-    if (!isEnabled || !task.isRunning() || !task.getCallGuard().listRecordsToSkip().isEmpty()) {
+    if (!isEnabled || !lifecycle.isRunning() || !callGuard.listRecordsToSkip().isEmpty()) {
       return null;
     }
     Topology topology = services.versions().findTopology(task.getVersion(), task.getCoreIndex());
@@ -94,12 +113,12 @@ final class SpillKeyCheck {
       if (!equals(job)) {
         return;
       }
-      if (!task.isRunning() || !task.tryRunExtraTurn(this::runBatches)) {
+      if (!lifecycle.isRunning() || !turnRunner.test(this::runBatches)) {
         verdict = Verdict.REFUSED;
       }
       if (verdict == Verdict.PENDING) {
         scheduleTurn();
-      } else if (!task.isClosed()) {
+      } else if (lifecycle.getPhase() != TaskLifecycle.Phase.CLOSED) {
         task.advance();
       }
     }
@@ -122,10 +141,10 @@ final class SpillKeyCheck {
     }
 
     private FirstKeyCheck beginCheck() {
-      check = new FirstKeyCheck(task.getId(), topology, task.createStateView());
+      check = new FirstKeyCheck(task.getId(), topology, state.createDetachedView());
       ChainExecutor executor = check.getExecutor();
-      task.getCallGuard().beginBlock(/* loggedSkips= */ null);
-      executor.setCallGuard(task.getCallGuard());
+      callGuard.beginBlock(/* loggedSkips= */ null);
+      executor.setCallGuard(callGuard);
       executor.setExternalValues(services.externalValues());
       executor.beginBlock(reader.getBlock().number(), reader.getBlock().timeMs());
       return check;

@@ -143,7 +143,8 @@ public final class Task implements AdmittingTask {
     admission.setPendingWork(hasQueueTable, hasQueueTable);
     rowRequests = new RowRequestInputs(services, id.chain());
     tableFlusher = new TableFlusher(this, services, admission, inbox, outbox);
-    spillKeyCheck = new SpillKeyCheck(this, services);
+    spillKeyCheck =
+        new SpillKeyCheck(this, services, lifecycle, state, callGuard, this::tryRunExtraTurn);
     ingress =
         new Ingress(
             services,
@@ -753,11 +754,6 @@ public final class Task implements AdmittingTask {
     sleepIfIdle(services.loop().getWallTimeMs());
   }
 
-  /** See {@link TaskScheduler#tryRunExtraTurn}. */
-  boolean tryRunExtraTurn(Consumer<BooleanSupplier> steps) {
-    return services.scheduler().tryRunExtraTurn(execution, steps);
-  }
-
   TaskTracer getTracer() {
     return tracer;
   }
@@ -893,6 +889,10 @@ public final class Task implements AdmittingTask {
     return outputBytes < BoundedOutput.MAX_BLOCK_BYTES
         ? List.of(new Input.OutputShare(outputBytes))
         : List.of();
+  }
+
+  private boolean tryRunExtraTurn(Consumer<BooleanSupplier> steps) {
+    return services.scheduler().tryRunExtraTurn(execution, steps);
   }
 
   private void scheduleExecution() {
