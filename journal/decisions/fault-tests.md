@@ -315,3 +315,4 @@ No campaign used relays or output proxies.
 Bursts of overlapping faults have no meaningful bound, so `--single-faults` injects each kind alone. Its first run (seed 1300001, on a loaded machine) failed for both pauses,
 with 6.2 s. All 28 events over 4.5 s were the HTTP client's: it chooses a random node for each attempt, and waited out two timeouts of 3 s. The bound now covers only the Kafka producers,
 so a slow relay of HTTP writes would pass.
+That was [undone later](../bugs/clients/http-write-missed-failover.md).

@@ -12,4 +12,4 @@
 
 **Test.** `CoordinatorLookupTest.reportsNoLookupThatNamesAnUnknownTopic`.
 
-**Limit.** A client that starts to poll the metadata of known topics on an old connection, within 10 s after all of a worker's traffic has ended, still gives both signs.
+**Later.** A client that polled the metadata of known topics still gave both signs. [Probes of the client's path](load-fenced-healthy-workers.md) ended that.

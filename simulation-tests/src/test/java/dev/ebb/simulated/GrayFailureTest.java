@@ -284,6 +284,24 @@ class GrayFailureTest {
                     Duration.ofMillis(20), () -> machine.blockLoop(Duration.ofMillis(1600))));
   }
 
+  /** Every machine and loop stalls, every disk is slow, and some clients time out. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void fencesNobodyInASaturatedAndNoisyCluster(long seed) {
+    startCluster(6);
+    var random = new Random(seed);
+    List<Member> members = listMembers();
+
+    getNode(4 + random.nextInt(3)).stallClients();
+    for (SimulatedNode node : cluster.listNodes(_ -> true)) {
+      faults.delayIo(node, Duration.ofMillis(random.nextInt(1, 100)), FOREVER);
+      scheduleStall(node, random);
+    }
+    simulation.runFor(Duration.ofSeconds(30));
+
+    assertThat(listMembers()).isEqualTo(members);
+  }
+
   @Test
   void keepsAWorkerWhoseLoopComputesOutsideItsTasks() {
     startCluster(6);
@@ -309,6 +327,21 @@ class GrayFailureTest {
 
     assertThat(listWaits()).anyMatch(wait -> wait.startsWith("node-4 is quarantined: its commits"));
     verifyRepair();
+  }
+
+  private void scheduleStall(SimulatedNode node, Random random) {
+    Machine machine = node.getMachine();
+    Runnable stall =
+        () -> {
+          if (node.isCoordinator() || random.nextBoolean()) {
+            faults.pauseNode(node, Duration.ofMillis(random.nextInt(100, 600)));
+          } else {
+            Duration busyTime = Duration.ofMillis(random.nextInt(100, 4000));
+            machine.getLoop().execute(() -> machine.blockLoop(busyTime));
+          }
+          scheduleStall(node, random);
+        };
+    cluster.getLoop().schedule(Duration.ofMillis(random.nextInt(700, 5000)), stall);
   }
 
   private void startCluster(int workerCount) {

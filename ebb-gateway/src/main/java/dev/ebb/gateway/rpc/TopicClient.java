@@ -20,6 +20,7 @@ import dev.ebb.worker.ownership.CutService;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ThreadLocalRandom;
@@ -74,17 +75,32 @@ public final class TopicClient {
   public Layout getLayout() {
     CachedLayout cached = cachedLayout;
     long ageNanos = cached == null ? Long.MAX_VALUE : loop.getNanoTime() - cached.timeNanos();
-    Body known =
-        cached == null || ageNanos > MAX_FALLBACK_AGE.toNanos()
-            ? null
-            : ageNanos < MAX_LAYOUT_AGE.toNanos()
-                ? cached.layout()
-                : refreshLayout(cached.layout());
-    return known instanceof Layout layout ? layout : fetchLayout();
+    if (cached == null || ageNanos > MAX_FALLBACK_AGE.toNanos()) {
+      return fetchLayout();
+    }
+    return ageNanos >= MAX_LAYOUT_AGE.toNanos()
+            && refreshLayout(cached.layout()) instanceof Layout layout
+        ? layout
+        : cached.layout();
   }
 
+  /** Fails within {@link #RETRY_TIMEOUT}, so that a client soon leaves a node that is cut off. */
   private Layout fetchLayout() {
-    return storeLayout((Layout) callAnyWorker(new RpcMessage.DescribeTopics()));
+    long deadlineNanos = loop.getNanoTime() + RETRY_TIMEOUT.toNanos();
+    Function<Address, Body> call =
+        worker ->
+            awaitResult(
+                connections.send(worker, new RpcMessage.DescribeTopics()),
+                deadlineNanos,
+                new RpcMessage.Unavailable());
+    return storeLayout((Layout) callAnyWorker(call));
+  }
+
+  private <T> T awaitResult(CompletableFuture<T> result, long deadlineNanos, T fallback) {
+    return result
+        .copy()
+        .completeOnTimeout(fallback, deadlineNanos - loop.getNanoTime(), TimeUnit.NANOSECONDS)
+        .join();
   }
 
   /**
@@ -92,7 +108,7 @@ public final class TopicClient {
    * the writes, and so could make their records late.
    */
   private Body refreshLayout(Layout previous) {
-    Address worker = chooseWorker();
+    Address worker = chooseWorker(loop.getNanoTime() + LAYOUT_TIMEOUT.toNanos());
     preferredWorker = null;
     return connections
         .send(worker, new RpcMessage.DescribeTopics())
@@ -224,9 +240,24 @@ public final class TopicClient {
     return connections.send(topic.partitions().get(partition).owner(), request);
   }
 
+  /**
+   * Returns whether a recent layout names another owner of {@code partition} than {@code topic}.
+   */
+  boolean hasOwnerChanged(Topic topic, int partition) {
+    List<RpcMessage.Partition> current = getTopic(topic.getName()).partitions();
+    return partition >= current.size()
+        || !Objects.equals(
+            current.get(partition).owner(), topic.partitions().get(partition).owner());
+  }
+
   /** Waits briefly, and has the next {@link #getLayout} ask another worker. */
   void prepareRetry() {
-    cachedLayout = null;
+    CachedLayout cached = cachedLayout;
+    if (cached != null) {
+      // It remains the fallback, since that worker may be the one that has failed.
+      long staleNanos = loop.getNanoTime() - MAX_LAYOUT_AGE.toNanos();
+      cachedLayout = new CachedLayout(cached.layout(), Math.min(cached.timeNanos(), staleNanos));
+    }
     preferredWorker = null;
     LockSupport.parkNanos(RETRY_DELAY.toNanos());
   }
@@ -256,7 +287,7 @@ public final class TopicClient {
   private Body callAnyWorker(Function<Address, Body> call) {
     long deadlineNanos = loop.getNanoTime() + RETRY_TIMEOUT.toNanos();
     do {
-      Address worker = chooseWorker();
+      Address worker = chooseWorker(deadlineNanos);
       Body answer = worker == null ? new RpcMessage.Unavailable() : call.apply(worker);
       switch (answer) {
         case RpcMessage.Invalid(String reason) -> throw new RpcException(Kind.INVALID, reason);
@@ -274,23 +305,30 @@ public final class TopicClient {
     throw new RpcException(Kind.UNAVAILABLE, "no worker can serve the request now");
   }
 
-  /** Asks the coordinators only when no known worker is left, so it works while they are down. */
   private @Nullable Address chooseWorker() {
+    return chooseWorker(loop.getNanoTime() + RETRY_TIMEOUT.toNanos());
+  }
+
+  /** Asks the coordinators only when no known worker is left, so it works while they are down. */
+  private @Nullable Address chooseWorker(long deadlineNanos) {
     Address preferred = preferredWorker;
     if (preferred != null) {
       return preferred;
     }
     List<Address> candidates = workers;
     if (candidates.isEmpty()) {
-      candidates = fetchWorkers();
+      candidates = fetchWorkers(deadlineNanos);
     }
     return candidates.isEmpty()
         ? null
         : candidates.get(ThreadLocalRandom.current().nextInt(candidates.size()));
   }
 
-  private List<Address> fetchWorkers() {
-    return fetchWorkers(TopicClient::isActive).exceptionally(_ -> lastKnownWorkers).join();
+  private List<Address> fetchWorkers(long deadlineNanos) {
+    return awaitResult(
+        fetchWorkers(TopicClient::isActive).exceptionally(_ -> lastKnownWorkers),
+        deadlineNanos,
+        lastKnownWorkers);
   }
 
   private CompletableFuture<List<Address>> fetchWorkers(Predicate<Member> filter) {

@@ -9,11 +9,13 @@ import dev.ebb.worker.forwarding.Forwarder;
 import dev.ebb.worker.topic.ProduceResult;
 import dev.ebb.worker.topic.ProducerBatch;
 import dev.ebb.worker.topic.RecordFingerprint;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +28,14 @@ import org.jspecify.annotations.Nullable;
 public final class TopicWriter {
   /** With the largest record, a batch stays within the limits for Kafka clients. */
   private static final int BATCH_BYTES = 2 << 20;
+
+  /**
+   * Two attempts outlast the failover of a paused owner. At a node that is cut off, they leave time
+   * for a third elsewhere within 5 s.
+   */
+  private static final Duration PROGRESS_TIMEOUT = Duration.ofMillis(1700);
+
+  private static final long OWNER_CHECK_MS = 100;
 
   /**
    * Identifies a request.
@@ -107,7 +117,8 @@ public final class TopicWriter {
           pending.stream().map(partition -> partition.sendBatch(topic, fingerprint)).toList();
       @Nullable RpcException failure = null;
       for (int index = 0; index < pending.size(); index++) {
-        RpcException error = findError(answers.get(index).join());
+        RpcException error =
+            findError(pending.get(index).awaitAnswer(topic, answers.get(index), progressNanos));
         if (error == null) {
           pending.get(index).batches.remove();
           progressNanos = client.getNanoTime();
@@ -118,12 +129,16 @@ public final class TopicWriter {
         }
       }
       if (failure != null) {
-        if (client.getNanoTime() - progressNanos > TopicClient.RETRY_TIMEOUT.toNanos()) {
+        if (hasTimedOut(progressNanos)) {
           throw failure;
         }
         client.prepareRetry();
       }
     }
+  }
+
+  private boolean hasTimedOut(long progressNanos) {
+    return client.getNanoTime() - progressNanos > PROGRESS_TIMEOUT.toNanos();
   }
 
   static ProduceResult readResult(Body answer) {
@@ -199,6 +214,22 @@ public final class TopicWriter {
       nextSequence += openRecords.size();
       openRecords.clear();
       openBytes = 0;
+    }
+
+    /**
+     * A failover ends the wait for a silent owner. So does the timeout, which tells the client that
+     * this node is not the silent one. Neither does without a producer id, since the owner may yet
+     * store the batch, and a retry would then be a duplicate.
+     */
+    Body awaitAnswer(RpcMessage.Topic topic, CompletableFuture<Body> answer, long progressNanos) {
+      Body failure = new RpcMessage.Unavailable();
+      while (!answer.isDone() && request.producerId() != ProducerBatch.NO_PRODUCER_ID) {
+        if (hasTimedOut(progressNanos) || client.hasOwnerChanged(topic, index)) {
+          return failure;
+        }
+        answer.copy().completeOnTimeout(failure, OWNER_CHECK_MS, TimeUnit.MILLISECONDS).join();
+      }
+      return answer.join();
     }
 
     CompletableFuture<Body> sendBatch(RpcMessage.Topic topic, long fingerprint) {

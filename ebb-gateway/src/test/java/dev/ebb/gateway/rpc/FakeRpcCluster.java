@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.UnaryOperator;
 
 /** A coordinator, and a worker with one topic whose requests a function answers. */
@@ -45,13 +46,10 @@ final class FakeRpcCluster implements AutoCloseable {
   final AtomicInteger ignoredLayoutRequestCount = new AtomicInteger();
   volatile boolean ignoresLayoutRequests;
 
+  /** The owner that the next layout names. Later layouts name the worker. */
+  final AtomicReference<Address> nextOwner = new AtomicReference<>(network.getAddress());
+
   FakeRpcCluster(int partitionCount, UnaryOperator<Body> worker) throws IOException {
-    var topic =
-        new RpcMessage.Topic(
-            false,
-            TopicSettings.find(TOPIC, List.of()),
-            Collections.nCopies(partitionCount, new RpcMessage.Partition(network.getAddress())));
-    var layout = new RpcMessage.Layout("cluster", List.of(network.getAddress()), List.of(topic));
     Receiver<RpcMessage> receiver =
         (connection, message) -> {
           boolean isLayoutRequest = message.body() instanceof RpcMessage.DescribeTopics;
@@ -64,7 +62,8 @@ final class FakeRpcCluster implements AutoCloseable {
           }
           connection.send(
               new RpcMessage(
-                  message.requestId(), isLayoutRequest ? layout : worker.apply(message.body())));
+                  message.requestId(),
+                  isLayoutRequest ? createLayout(partitionCount) : worker.apply(message.body())));
         };
     network.listen(RpcMessage.PROTOCOL, loop, receiver);
     coordinator = network.listen(ControlMessage.PROTOCOL, loop, this::sendView);
@@ -87,6 +86,16 @@ final class FakeRpcCluster implements AutoCloseable {
     network.close();
     loop.close();
     assertThat(failures).isEmpty();
+  }
+
+  private RpcMessage.Layout createLayout(int partitionCount) {
+    var partition = new RpcMessage.Partition(nextOwner.getAndSet(network.getAddress()));
+    var topic =
+        new RpcMessage.Topic(
+            false,
+            TopicSettings.find(TOPIC, List.of()),
+            Collections.nCopies(partitionCount, partition));
+    return new RpcMessage.Layout("cluster", List.of(network.getAddress()), List.of(topic));
   }
 
   private void sendView(Connection<ControlMessage> connection, ControlMessage message) {

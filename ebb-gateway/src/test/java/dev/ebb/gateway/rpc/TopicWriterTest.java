@@ -8,6 +8,8 @@ import dev.ebb.worker.forwarding.Forwarder;
 import dev.ebb.worker.topic.ProduceResult;
 import dev.ebb.worker.topic.ProducerBatch;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
@@ -68,14 +70,24 @@ class TopicWriterTest {
     assertThat(senderIds).hasSize(writeCount);
   }
 
+  @Test
+  void followsAFailoverWhileThePreviousOwnerIsSilent() throws IOException {
+    try (var pausedOwner = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      cluster.nextOwner.set(new Address("127.0.0.1", pausedOwner.getLocalPort()));
+
+      writeRequest(new TopicWriter.RequestId(/* producerId= */ 1, 0, 7));
+
+      assertThat(senderIds).hasSize(1);
+    }
+  }
+
   private void writeRecord(int connectionHash) {
+    writeRequest(new TopicWriter.RequestId(ProducerBatch.NO_PRODUCER_ID, 0, connectionHash));
+  }
+
+  private void writeRequest(TopicWriter.RequestId request) {
     TopicClient client = cluster.getClient();
-    var writer =
-        new TopicWriter(
-            client,
-            FORWARDER,
-            client.getTopic(FakeRpcCluster.TOPIC),
-            new TopicWriter.RequestId(ProducerBatch.NO_PRODUCER_ID, 0, connectionHash));
+    var writer = new TopicWriter(client, FORWARDER, client.getTopic(FakeRpcCluster.TOPIC), request);
     writer.addRecord(Format.TEXT.toMessage("record"));
     writer.flush(0);
   }

@@ -1,12 +1,9 @@
 package dev.ebb.faults.checker;
 
-import dev.ebb.faults.client.KeyRange;
 import dev.ebb.faults.history.Entry;
-import dev.ebb.faults.pipeline.EventId;
 import java.util.Collection;
 import java.util.List;
 import java.util.TreeSet;
-import java.util.function.Predicate;
 import org.HdrHistogram.Histogram;
 
 /** Checks the latency from an event's scheduled send time to the receipt of its output. */
@@ -25,20 +22,15 @@ final class LatencyChecker {
 
   void checkWindows(List<Entry.Window> windows) {
     report.addStatistic(
-        "latency, whole run: " + formatLatencies(measureLatencies(0, Long.MAX_VALUE, _ -> true)));
+        "latency, whole run: " + formatLatencies(measureLatencies(0, Long.MAX_VALUE)));
     windows.forEach(this::checkWindow);
   }
 
   private void checkWindow(Entry.Window window) {
     Histogram latencies =
-        switch (window.condition()) {
-          case NO_CONSUMER -> measureAcknowledgements(window);
-          // The HTTP client chooses a random node for each attempt, the failed one included.
-          case SINGLE_FAULT ->
-              measureLatencies(
-                  window.startMs(), window.endMs(), event -> !KeyRange.isSentOverHttp(event));
-          default -> measureLatencies(window.startMs(), window.endMs(), _ -> true);
-        };
+        window.condition() == Entry.Condition.NO_CONSUMER
+            ? measureAcknowledgements(window)
+            : measureLatencies(window.startMs(), window.endMs());
     long outputGapMs = findLongestOutputGapMs(window);
     String summary =
         "%s for %d s: %s, longest gap between outputs %d ms"
@@ -71,12 +63,10 @@ final class LatencyChecker {
     }
   }
 
-  private Histogram measureLatencies(long startMs, long endMs, Predicate<EventId> isIncluded) {
+  private Histogram measureLatencies(long startMs, long endMs) {
     var latencies = new Histogram(3);
     for (EventRecord event : events) {
-      if (event.receipt != null
-          && isSentIn(event, startMs, endMs)
-          && isIncluded.test(event.send.event())) {
+      if (event.receipt != null && isSentIn(event, startMs, endMs)) {
         latencies.recordValue(Math.max(0, event.receipt.timeMs() - event.send.timeMs()));
       }
     }

@@ -13,7 +13,11 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/** Sends each request to the HTTP port of a random node. Only one thread may use it. */
+/**
+ * Sends each request to the HTTP port of a random node. After a failure it chooses as the manual
+ * advises: the same node once more if that has answered, and else another. Only one thread may use
+ * it.
+ */
 final class HttpApi {
   private static final Duration TIMEOUT = Duration.ofMillis(ClientConfig.REQUEST_TIMEOUT_MS);
 
@@ -22,17 +26,20 @@ final class HttpApi {
   private final List<URI> urls;
   private final @Nullable String token;
   private final RandomGenerator random;
+  private int urlIndex;
+  private boolean hasBeenRefused;
 
   HttpApi(Endpoint endpoint, RandomGenerator random) {
     this.random = random;
     urls = endpoint.httpUrls();
+    urlIndex = random.nextInt(urls.size());
     token = endpoint.readToken();
   }
 
   /** Returns the response's body, or nothing if the request should be repeated. */
   Optional<JsonNode> sendRequest(String path, HttpRequest.Builder request)
       throws InterruptedException {
-    request.uri(urls.get(random.nextInt(urls.size())).resolve(path)).timeout(TIMEOUT);
+    request.uri(urls.get(urlIndex).resolve(path)).timeout(TIMEOUT);
     if (token != null) {
       request.setHeader("Authorization", "Bearer " + token);
     }
@@ -40,12 +47,29 @@ final class HttpApi {
     try {
       response = client.send(request.build(), HttpResponse.BodyHandlers.ofString());
     } catch (IOException _) {
+      chooseOtherNode();
       return Optional.empty();
     }
     return switch (response.statusCode()) {
-      case 200 -> Optional.of(JsonMapper.shared().readTree(response.body()));
-      case 429, 503 -> Optional.empty();
+      case 200 -> {
+        urlIndex = random.nextInt(urls.size());
+        hasBeenRefused = false;
+        yield Optional.of(JsonMapper.shared().readTree(response.body()));
+      }
+      case 429, 503 -> {
+        if (hasBeenRefused) {
+          chooseOtherNode();
+        } else {
+          hasBeenRefused = true;
+        }
+        yield Optional.empty();
+      }
       default -> throw new IllegalStateException(response + ": " + response.body());
     };
+  }
+
+  private void chooseOtherNode() {
+    urlIndex = (urlIndex + 1 + random.nextInt(Math.max(1, urls.size() - 1))) % urls.size();
+    hasBeenRefused = false;
   }
 }

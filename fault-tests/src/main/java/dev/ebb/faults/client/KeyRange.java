@@ -4,7 +4,7 @@ import dev.ebb.faults.pipeline.EventId;
 import java.util.random.RandomGenerator;
 
 /** The keys of one producer, of which a few are far busier than the others. */
-public final class KeyRange {
+final class KeyRange {
   static final int KEY_COUNT = 2000;
 
   /** One for each Kafka producer, and the last for the HTTP producer. */
@@ -17,10 +17,6 @@ public final class KeyRange {
   KeyRange(int rangeIndex, RandomGenerator random) {
     this.random = random;
     firstKey = rangeIndex * KEY_COUNT;
-  }
-
-  public static boolean isSentOverHttp(EventId event) {
-    return event.key() / KEY_COUNT == RANGE_COUNT - 1;
   }
 
   int chooseKey() {
