@@ -428,8 +428,11 @@ final class Leader implements Sessions.WorkerListener, AutoCloseable {
   }
 
   private ClusterSnapshot createSnapshot() {
+    Set<NodeId> fullWorkers = detector.getProblems().listWorkersToEvacuate();
     List<WorkerSlot> workers =
-        state.getMembership().listRunningWorkers().stream().map(Leader::toWorkerSlot).toList();
+        state.getMembership().listRunningWorkers().stream()
+            .map(worker -> toWorkerSlot(worker, fullWorkers.contains(worker.getNodeId())))
+            .toList();
     var placement = new TreeMap<TaskId, NodeId>();
     var migrationTargets = new TreeMap<TaskId, NodeId>();
     for (Ownership record : state.getOwnerships().getRecords()) {
@@ -485,13 +488,13 @@ final class Leader implements Sessions.WorkerListener, AutoCloseable {
         : 1;
   }
 
-  private static WorkerSlot toWorkerSlot(Member worker) {
+  private static WorkerSlot toWorkerSlot(Member worker, boolean isEvacuated) {
     NodeDescriptor descriptor = worker.descriptor();
     return new WorkerSlot(
         worker.getNodeId(),
         descriptor.memoryBytes(),
         descriptor.diskBytes(),
         !descriptor.isCoordinator(),
-        worker.status() == Member.Status.DRAINING);
+        isEvacuated || worker.status() == Member.Status.DRAINING);
   }
 }

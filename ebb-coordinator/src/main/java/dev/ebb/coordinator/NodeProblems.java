@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** What the nodes report about their disks, the object store and their connection limits. */
@@ -22,6 +23,7 @@ final class NodeProblems {
   private final EventLoop loop;
   private final Membership membership;
   private final Map<NodeId, Report> diskReports = new TreeMap<>();
+  private final Map<NodeId, Report> spaceReports = new TreeMap<>();
   private final Map<NodeId, Report> storeReports = new TreeMap<>();
   private final Map<NodeId, Report> connectionReports = new TreeMap<>();
 
@@ -34,6 +36,7 @@ final class NodeProblems {
     Map<NodeId, Report> reports =
         switch (problem.resource()) {
           case DISK -> diskReports;
+          case DISK_SPACE -> spaceReports;
           case OBJECT_STORE -> storeReports;
           case CLIENT_CONNECTIONS -> connectionReports;
         };
@@ -42,6 +45,7 @@ final class NodeProblems {
 
   /** Forgets the problems that are no longer reported. Call it often. */
   void removeExpiredReports() {
+    spaceReports.values().removeIf(this::isExpired);
     storeReports.values().removeIf(this::isExpired);
     connectionReports.values().removeIf(this::isExpired);
     diskReports.values().removeIf(report -> isExpired(report) && !isAwaited(report.source));
@@ -52,6 +56,21 @@ final class NodeProblems {
         .filter(report -> !isExpired(report))
         .map(report -> report.source.node())
         .toList();
+  }
+
+  /**
+   * Returns the workers whose tasks should leave their full disks. That helps only if as many
+   * others have space, and a task without a standby needs the object store for it.
+   */
+  Set<NodeId> listWorkersToEvacuate() {
+    long otherCount =
+        membership.listRunningWorkers().stream()
+            .filter(worker -> worker.status() == Member.Status.ACTIVE)
+            .filter(worker -> !spaceReports.containsKey(worker.getNodeId()))
+            .count();
+    return storeReports.isEmpty() && otherCount >= spaceReports.size()
+        ? Set.copyOf(spaceReports.keySet())
+        : Set.of();
   }
 
   Optional<String> findDiskProblem(Incarnation source) {
@@ -66,6 +85,7 @@ final class NodeProblems {
   List<String> describeWaits() {
     var waits = new ArrayList<String>();
     describeFirst(storeReports, "waits for the object store").ifPresent(waits::add);
+    describeFirst(spaceReports, "has a full disk").ifPresent(waits::add);
     describeFirst(connectionReports, "refuses Kafka clients").ifPresent(waits::add);
     diskReports.forEach(
         (node, report) -> waits.add(node + " waits for its disk: " + report.description));

@@ -1,5 +1,7 @@
 package dev.ebb.worker;
 
+import dev.ebb.api.compat.FeatureLevel;
+import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.Address;
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.TaskId;
@@ -371,6 +373,10 @@ public final class Worker implements AutoCloseable {
         .pollProblem()
         .map(description -> new Problem(Problem.Resource.OBJECT_STORE, description))
         .ifPresent(control::reportProblem);
+    if (services.stateEngine().isDiskFull() && !FeatureLevel.getActive().isBefore(Revision.V5)) {
+      control.reportProblem(
+          new Problem(Problem.Resource.DISK_SPACE, "it can run no task until space is freed"));
+    }
     services.background().setWorkerLoad(report.getTotalLoad());
     callSampler.observeLoad(report);
     standbys.observeLoad(report);

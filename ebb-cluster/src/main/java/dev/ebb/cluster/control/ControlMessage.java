@@ -139,7 +139,10 @@ public sealed interface ControlMessage {
     public enum Resource {
       DISK,
       OBJECT_STORE,
-      CLIENT_CONNECTIONS
+      CLIENT_CONNECTIONS,
+
+      /** The room for a worker's state files. It needs feature level 5. */
+      DISK_SPACE
     }
   }
 

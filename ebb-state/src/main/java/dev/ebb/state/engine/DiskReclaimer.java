@@ -20,6 +20,7 @@ final class DiskReclaimer {
   private final StateServices services;
   private final Supplier<List<CachedTaskStore>> stores;
   private boolean isMeasuring;
+  private boolean isDiskFull;
   private int lowTickCount;
 
   DiskReclaimer(StateServices services, Supplier<List<CachedTaskStore>> stores) {
@@ -43,8 +44,16 @@ final class DiskReclaimer {
             });
   }
 
+  /**
+   * Returns whether flushes have had to stop, and the disk has not regained twice their reserve.
+   */
+  boolean isDiskFull() {
+    return isDiskFull;
+  }
+
   private void onMeasured(long usableBytes) {
     isMeasuring = false;
+    isDiskFull = usableBytes < (isDiskFull ? 2 : 1) * DiskReserves.FLUSH_BYTES;
     boolean isFreeingSpace =
         usableBytes < DiskReserves.UNUSED_FILE_BYTES && services.files().deleteLongestUnusedFiles();
     if (usableBytes < DiskReserves.STANDBY_COPY_BYTES && !isFreeingSpace) {

@@ -210,6 +210,11 @@ public final class StateEngine implements AutoCloseable {
     return services.remoteReader().describeLostObject(RunSet.getPrefix(task));
   }
 
+  /** Returns whether the disk is too full for checkpoints, and for the seeds of standbys. */
+  public boolean isDiskFull() {
+    return reclaimer.isDiskFull();
+  }
+
   /** Returns the off-heap memory in use, which exceeds the budget only briefly. */
   public long getCachedBytes() {
     return cache.getAllocatedBytes();

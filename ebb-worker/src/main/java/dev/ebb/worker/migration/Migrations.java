@@ -4,14 +4,20 @@ import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.control.ControlMessage;
 import dev.ebb.cluster.control.Route;
 import dev.ebb.cluster.control.WorkerReport;
+import dev.ebb.cluster.metadata.Command;
 import dev.ebb.cluster.metadata.Member;
 import dev.ebb.worker.ownership.OwnedTask;
 import dev.ebb.worker.ownership.TaskTable;
 import dev.ebb.worker.ownership.WorkerServices;
+import dev.ebb.worker.standby.StandbyFeed;
 import dev.ebb.worker.standby.StandbyFeeds;
+import dev.ebb.worker.task.GroupCommit;
+import dev.ebb.worker.task.Task;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -63,7 +69,12 @@ public final class Migrations implements AutoCloseable {
         && (previous == null || previous.migration == null)) {
       var attempt = new Attempt(request);
       attempts.put(request.task(), attempt);
-      var migration = new Migration(worker, table, owned, feeds.openFeed(owned, target), attempt);
+      StandbyFeed feed = feeds.openFeed(owned, target);
+      if (worker.stateEngine().isDiskFull() && (!feed.isSeeded() || previous != null)) {
+        transferWithoutStandby(owned, attempt);
+        return;
+      }
+      var migration = new Migration(worker, table, owned, feed, attempt);
       attempt.migration = migration;
       migration.start(Duration.ofMillis(request.timeoutMs()), isSaturated);
     }
@@ -90,6 +101,33 @@ public final class Migrations implements AutoCloseable {
         attempt.migration.end();
       }
     }
+  }
+
+  /** A seed needs a flush. Without one, the target recovers the task as after a failure. */
+  private void transferWithoutStandby(OwnedTask owned, Attempt attempt) {
+    Task task = owned.getTask();
+    LOG.warn("The disk is full, so {} recovers {}", attempt.request.target().node(), task.getId());
+    task.freeze();
+    GroupCommit groupCommit = worker.taskServices().groupCommit();
+    var logEndIndex = new AtomicLong();
+    groupCommit.commitTasks(List.of(task), () -> submitTransfer(owned, attempt, logEndIndex.get()));
+    logEndIndex.set(groupCommit.getNextIndex());
+  }
+
+  private void submitTransfer(OwnedTask owned, Attempt attempt, long logEndIndex) {
+    if (owned.isClosed()) {
+      return;
+    }
+    TaskId id = owned.getTask().getId();
+    table.claimNextEpoch(
+        id,
+        new Command.TransferTask(id, owned.getEpoch(), attempt.request.target(), logEndIndex, 0),
+        outcome -> {
+          if (!outcome.isAccepted() && !owned.isClosed()) {
+            owned.getTask().resume();
+            attempt.onAborted("the transfer was rejected");
+          }
+        });
   }
 
   /** A task's latest migration. It outlasts that, so that a repeated request starts no other. */
