@@ -24,6 +24,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Outputs continue while the object store hangs or fails. The state has several times the size of
@@ -32,6 +33,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class StoreOutageTest {
   private static final int KEY_COUNT = 1000;
   private static final int WORKER_COUNT = 5;
+  private static final Duration WRITE_DURATION = Duration.ofSeconds(35);
   private static final Duration REPLICATION_DURATION = Duration.ofSeconds(30);
   private static final ValueState.Descriptor<String> TEXT =
       new ValueState.Descriptor<>("text", Codecs.STRING, "");
@@ -89,6 +91,22 @@ class StoreOutageTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "A run that no other worker has copied yet is then only in the store",
+      withExceptions = AssertionError.class)
+  void workerCanFailBeforeItsRunsAreCopied() {
+    startClient(1, 6);
+    setDiskCapacities(1200 << 20); // Postpones the copies.
+    simulation.runFor(WRITE_DURATION);
+    setDiskCapacities(100L << 30);
+
+    startOutage(/* isHanging= */ true);
+    chooseOwner().stop(Machine::crash);
+
+    verifyOutputs("the failure");
+  }
+
+  @Test
   void idleStandbyHolderTakesOverAfterAnElection() {
     startCluster(1, 1);
     startOutage(/* isHanging= */ true);
@@ -113,10 +131,7 @@ class StoreOutageTest {
   @Test
   void statusNamesAReadThatOnlyTheStoreCanServe() {
     startCluster(1, 6);
-    // A low disk evicts the uploaded runs.
-    cluster
-        .listNodes(SimulatedNode::isWorker)
-        .forEach(node -> node.getStateDisk().setCapacityBytes(400 << 20));
+    setDiskCapacities(400 << 20); // Evicts the uploaded runs.
     simulation.runFor(Duration.ofSeconds(20));
 
     startOutage(/* isHanging= */ true);
@@ -130,6 +145,11 @@ class StoreOutageTest {
   }
 
   private void startCluster(long seed, int shardCount) {
+    startClient(seed, shardCount);
+    simulation.runFor(WRITE_DURATION);
+  }
+
+  private void startClient(long seed, int shardCount) {
     var pipeline = new Pipeline();
     pipeline
         .readFrom("numbers")
@@ -143,7 +163,12 @@ class StoreOutageTest {
     cluster = new SimulatedCluster(simulation, config, pipeline);
     client = new NumberClient(cluster);
     LongStream.range(0, KEY_COUNT).forEach(client::retryUntilAcknowledged);
-    simulation.runFor(Duration.ofSeconds(35));
+  }
+
+  private void setDiskCapacities(long byteCount) {
+    cluster
+        .listNodes(SimulatedNode::isWorker)
+        .forEach(node -> node.getStateDisk().setCapacityBytes(byteCount));
   }
 
   private void startOutage(boolean isHanging) {
