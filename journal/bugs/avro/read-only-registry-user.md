@@ -5,4 +5,3 @@
 - **Cause.** A format only ever registered its schema, and took the denial for an outage.
 - **Fix.** After a denial it looks the schema up under its subject. If that lacks it, the task waits and says so.
 - **Test.** `SchemaRegistryTest`, against a mock of the documented API.
-- **Not changed.** A schema that refers to two versions of one type stays a dead letter. The writer has used one of them for both, and the registry does not say which.

@@ -29,6 +29,16 @@ record RegistryClient(URI url, @Nullable Path credentialsFile) {
   private static final String CONTENT_TYPE = "application/vnd.schemaregistry.v1+json";
   private static final int MAX_RESPONSE_BYTES = 16 << 20;
 
+  /** A failed login, a timeout and a rate limit concern no particular request. */
+  private static final Set<Integer> GENERAL_CLIENT_ERRORS = Set.of(401, 407, 408, 429);
+
+  /** The registry has refused a request, and may refuse all others too. */
+  static final class RefusalException extends IOException {
+    private RefusalException(String message) {
+      super(message);
+    }
+  }
+
   /** Posts {@code body} unless it is null. Returns a result, or one of the expected errors. */
   JsonNode sendRequest(String path, @Nullable JsonNode body, Set<Integer> expectedErrorCodes)
       throws IOException {
@@ -49,13 +59,16 @@ record RegistryClient(URI url, @Nullable Path credentialsFile) {
         : expectedErrorCodes.contains(content.path("error_code").asInt())) {
       return content;
     }
-    throw new IOException(
+    String message =
         "%s%s has answered with status %d: %s"
             .formatted(
                 url,
                 path,
                 response.statusCode(),
-                content.path("message").asText("no registry's response")));
+                content.path("message").asText("no registry's response"));
+    throw response.statusCode() / 100 == 4 && !GENERAL_CLIENT_ERRORS.contains(response.statusCode())
+        ? new RefusalException(message)
+        : new IOException(message);
   }
 
   private static HttpResponse<String> waitForResponse(HttpRequest request) throws IOException {

@@ -36,7 +36,13 @@ public final class SchemaRegistry {
 
   private static final Set<Integer> LOOKUP_ERRORS = Set.of(40401, SCHEMA_NOT_FOUND);
 
+  /** The subject, or its version, does not exist. */
+  private static final Set<Integer> REFERENCE_ERRORS = Set.of(40401, 40402);
+
   private final RegistryClient client;
+
+  /** An id that the registry has returned before, or -1. */
+  private volatile int existingId = -1;
 
   private SchemaRegistry(RegistryClient client) {
     this.client = client;
@@ -54,22 +60,20 @@ public final class SchemaRegistry {
 
   /** The value has the schema and those that it refers to, one per line and the schema last. */
   ExternalValue lookUpSchema(int id) {
-    String path = "/schemas/ids/" + id;
-    return new ExternalValue(client.url() + path) {
+    return new ExternalValue(client.url() + getIdPath(id)) {
       @Override
       public Optional<Bytes> fetch() throws IOException {
-        if (id < 0) {
-          return Optional.empty();
+        try {
+          return id < 0 ? Optional.empty() : fetchSchemas(id);
+        } catch (RegistryClient.RefusalException refusal) {
+          return confirmRefusal(id, refusal);
         }
-        JsonNode found = client.sendRequest(path, null, Set.of(SCHEMA_NOT_FOUND));
-        if (found.has("error_code") || !found.path("schemaType").asText("AVRO").equals("AVRO")) {
-          return Optional.empty();
-        }
-        var lines = new LinkedHashSet<String>();
-        collectSchemas(found, lines);
-        return Optional.of(Bytes.wrap(String.join("\n", lines).getBytes(StandardCharsets.UTF_8)));
       }
     };
+  }
+
+  void recordExistingId(int id) {
+    existingId = id;
   }
 
   /** The value is the schema's id, as a message has it. */
@@ -103,7 +107,33 @@ public final class SchemaRegistry {
     };
   }
 
-  private void collectSchemas(JsonNode found, Set<String> lines) throws IOException {
+  /** An id is at fault if the registry returns another, and then still refuses this one. */
+  private Optional<Bytes> confirmRefusal(int id, IOException refusal) throws IOException {
+    int otherId = existingId;
+    if (otherId < 0 || fetchSchemas(otherId).isEmpty()) {
+      throw refusal;
+    }
+    try {
+      return fetchSchemas(id);
+    } catch (RegistryClient.RefusalException repeated) {
+      LOG.warn("The values of schema {} are dead letters: {}", id, repeated.getMessage());
+      return Optional.empty();
+    }
+  }
+
+  private Optional<Bytes> fetchSchemas(int id) throws IOException {
+    JsonNode found = client.sendRequest(getIdPath(id), null, Set.of(SCHEMA_NOT_FOUND));
+    var lines = new LinkedHashSet<String>();
+    return found.path("schemaType").asText("AVRO").equals("AVRO") && tryCollectSchemas(found, lines)
+        ? Optional.of(Bytes.wrap(String.join("\n", lines).getBytes(StandardCharsets.UTF_8)))
+        : Optional.empty();
+  }
+
+  /** Returns false if the registry lacks the schema or one that it refers to. */
+  private boolean tryCollectSchemas(JsonNode found, Set<String> lines) throws IOException {
+    if (found.has("error_code")) {
+      return false;
+    }
     if (!found.path("schema").isTextual()) {
       throw new IOException(client.url() + " has answered without a schema");
     }
@@ -113,9 +143,16 @@ public final class SchemaRegistry {
               .formatted(
                   getVersionsPath(reference.path("subject").asText()),
                   reference.path("version").asInt());
-      collectSchemas(client.sendRequest(path, null, Set.of()), lines);
+      if (!tryCollectSchemas(client.sendRequest(path, null, REFERENCE_ERRORS), lines)) {
+        return false;
+      }
     }
     lines.add(RegistryClient.MAPPER.readTree(found.get("schema").asText()).toString());
+    return true;
+  }
+
+  private static String getIdPath(int id) {
+    return "/schemas/ids/" + id;
   }
 
   private static String getVersionsPath(String subject) {

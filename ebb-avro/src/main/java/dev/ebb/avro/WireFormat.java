@@ -7,13 +7,13 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.time.DateTimeException;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.avro.AvroRuntimeException;
-import org.apache.avro.NameValidator;
+import org.apache.avro.generic.GenericData;
 import org.apache.avro.Schema;
 import org.apache.avro.SystemLimitException;
 import org.apache.avro.io.BinaryDecoder;
@@ -25,7 +25,10 @@ import org.apache.avro.io.EncoderFactory;
 final class WireFormat<T> {
   private static final int HEADER_BYTES = 1 + Integer.BYTES;
 
-  private record Writer(ExternalValue schema, SchemaResolver.Reader reader) {}
+  private record Writer(ExternalValue schema, List<Candidate> candidates) {}
+
+  /** One schema that an id may stand for. {@code validator} reads a value as that schema. */
+  private record Candidate(SchemaResolver.Reader validator, SchemaResolver.Reader reader) {}
 
   private final DataType<T> type;
   private final SchemaRegistry registry;
@@ -42,18 +45,44 @@ final class WireFormat<T> {
     datumWriter = type.createWriter();
   }
 
-  @SuppressWarnings("unchecked") // The model creates the type's objects.
   T readValue(Bytes value) {
     byte[] array = value.array();
     if (value.length() < HEADER_BYTES || array[value.offset()] != 0) {
       throw new DecodingException("the value does not start with a zero byte and a schema id");
     }
     int id = ByteBuffer.wrap(array).getInt(value.offset() + 1);
-    SchemaResolver.Reader reader = getReader(id);
+    List<Candidate> candidates = getCandidates(id);
+    if (candidates.size() == 1) {
+      return decodeValue(value, id, candidates.getFirst().reader);
+    }
+    List<T> records =
+        candidates.stream()
+            .filter(candidate -> isValid(value, id, candidate))
+            .map(candidate -> decodeValue(value, id, candidate.reader))
+            .toList();
+    if (records.isEmpty() || !records.stream().allMatch(records.getFirst()::equals)) {
+      throw new DecodingException(
+          "schema %d refers to several versions of one type, and the value fits %s"
+              .formatted(id, records.isEmpty() ? "none" : "more than one, with different results"));
+    }
+    return records.getFirst();
+  }
+
+  private boolean isValid(Bytes value, int id, Candidate candidate) {
+    try {
+      decodeValue(value, id, candidate.validator);
+      return true;
+    } catch (DecodingException _) {
+      return false;
+    }
+  }
+
+  @SuppressWarnings("unchecked") // The model creates the type's objects.
+  private T decodeValue(Bytes value, int id, SchemaResolver.Reader reader) {
     BinaryDecoder decoder =
         DecoderFactory.get()
             .binaryDecoder(
-                array, value.offset() + HEADER_BYTES, value.length() - HEADER_BYTES, null);
+                value.array(), value.offset() + HEADER_BYTES, value.length() - HEADER_BYTES, null);
     SystemLimitException.beginCollectionAllocationScope();
     try {
       var record = (T) Objects.requireNonNull(reader.readValue(decoder));
@@ -99,27 +128,33 @@ final class WireFormat<T> {
   }
 
   /** Asks for a known schema too, since a replayed call may date from before its registration. */
-  private SchemaResolver.Reader getReader(int id) {
+  private List<Candidate> getCandidates(int id) {
     Writer known = writersById.get(id);
     ExternalValue schema = known != null ? known.schema : registry.lookUpSchema(id);
     Bytes text =
         schema
             .get()
             .orElseThrow(() -> new DecodingException("the registry has no Avro schema " + id));
-    return known != null
-        ? known.reader
-        : writersById.computeIfAbsent(
-                id, _ -> new Writer(schema, type.createReader(parseSchemas(text))))
-            .reader;
+    if (known != null) {
+      return known.candidates;
+    }
+    registry.recordExistingId(id);
+    return writersById.computeIfAbsent(id, _ -> new Writer(schema, createCandidates(text)))
+        .candidates;
   }
 
-  /** The text has one schema per line, each after those that it refers to. */
-  private static Schema parseSchemas(Bytes text) {
-    var parser = new Schema.Parser(NameValidator.NO_VALIDATION).setValidateDefaults(false);
-    return new String(text.toByteArray(), StandardCharsets.UTF_8)
-        .lines()
-        .map(parser::parse)
-        .toList()
-        .getLast();
+  private List<Candidate> createCandidates(Bytes text) {
+    List<Schema> schemas = WriterSchemas.parseCandidates(text);
+    return schemas.stream()
+        .map(
+            writer -> {
+              SchemaResolver.Reader reader = type.createReader(writer);
+              return new Candidate(
+                  schemas.size() == 1
+                      ? reader
+                      : new DataType<>(writer, GenericData.get()).createReader(writer),
+                  reader);
+            })
+        .toList();
   }
 }

@@ -14,6 +14,12 @@ import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.ebb.api.codec.DecodingException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.apache.avro.generic.GenericRecord;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.avro.Schema;
@@ -90,6 +96,65 @@ class SchemaRegistryTest {
     assertThatThrownBy(registry.lookUpSchema(7)::fetch).isInstanceOf(IOException.class);
   }
 
+  @ParameterizedTest
+  @CsvSource({"403, 200, true", "403, 403, false", "429, 200, false", "500, 200, false"})
+  void blamesAnIdOnlyIfTheRegistryRefusesItAndReturnsAnother(
+      int status, int otherStatus, boolean isAbsent) throws IOException {
+    Schema schema = SchemaBuilder.record("Empty").fields().endRecord();
+    addSchema("/schemas/ids/1", schema.toString());
+    Avro.createFormat(schema, registry).readValue(createMessage(1));
+    statusCodesByUri.putAll(Map.of("/schemas/ids/7", status, "/schemas/ids/1", otherStatus));
+
+    if (isAbsent) {
+      assertThat(registry.lookUpSchema(7).fetch()).isEmpty();
+    } else {
+      assertThatThrownBy(registry.lookUpSchema(7)::fetch).isInstanceOf(IOException.class);
+    }
+  }
+
+  @Test
+  void takesASchemaWithADeletedReferenceForAbsent() throws IOException {
+    addSchema("/schemas/ids/7", "{}", "unit/1");
+    bodiesByUri.put("/subjects/unit/versions/1?deleted=true", "{\"error_code\": 40402}");
+    statusCodesByUri.put("/subjects/unit/versions/1?deleted=true", 404);
+
+    assertThat(registry.lookUpSchema(7).fetch()).isEmpty();
+  }
+
+  /** A writer has used one version for both fields. */
+  @Test
+  void readsASchemaThatRefersToTwoVersionsOfOneType() {
+    String money = "{'type':'record','name':'Money','fields':[%s]}";
+    String cents = "{'name':'cents','type':'int'}";
+    String scale = "{'name':'scale','type':'int','default':2}";
+    String tax = "{'type':'record','name':'Tax','fields':[{'name':'amount','type':'Money'}]}";
+    String bill =
+        "{'type':'record','name':'Bill','fields':[{'name':'net','type':%s},{'name':'tax','type':%s}]}";
+    List<String> versions = List.of(cents, cents + "," + scale, scale + "," + cents);
+    for (int index = 0; index < versions.size(); index++) {
+      addSchema(
+          "/subjects/money/versions/" + (index + 1) + "?deleted=true",
+          money.formatted(versions.get(index)));
+    }
+    addSchema("/subjects/tax/versions/1?deleted=true", tax, "money/2");
+    addSchema("/schemas/ids/7", bill.formatted("'Money'", "'Tax'"), "money/1", "tax/1");
+    addSchema("/schemas/ids/8", bill.formatted("'Money'", "'Tax'"), "money/3", "tax/1");
+    String reader = bill.formatted(money.formatted(versions.get(1)), tax).replace('\'', '"');
+    Format<GenericRecord> format = Avro.createFormat(new Schema.Parser().parse(reader), registry);
+    String expected =
+        "{'net': {'cents': 1, 'scale': %d}, 'tax': {'amount': {'cents': 3, 'scale': %d}}}"
+            .replace('\'', '"');
+
+    assertThat(format.readValue(createMessage(7, 2, 6))).hasToString(expected.formatted(2, 2));
+    assertThat(format.readValue(createMessage(7, 2, 0, 6, 8))).hasToString(expected.formatted(0, 4));
+    assertThat(format.readValue(createMessage(8, 2, 2, 6, 6))).hasToString(expected.formatted(1, 3));
+    assertThatThrownBy(() -> format.readValue(createMessage(8, 2, 0, 6, 8)))
+        .isInstanceOf(DecodingException.class)
+        .hasMessageContaining("several versions");
+    assertThatThrownBy(() -> format.readValue(createMessage(7, 2, 0, 6)))
+        .isInstanceOf(DecodingException.class);
+  }
+
   @Test
   void failsWritesOfIncompatibleSchema() {
     statusCode = 409;
@@ -121,6 +186,23 @@ class SchemaRegistryTest {
     assertThatThrownBy(() -> SchemaRegistry.at("http://ada:secret@127.0.0.1"))
         .hasMessageContaining("withCredentialsFile")
         .hasMessageNotContaining("secret");
+  }
+
+  /** Each of {@code references} is SUBJECT/VERSION. */
+  private void addSchema(String uri, String schema, String... references) {
+    ObjectNode body =
+        RegistryClient.MAPPER.createObjectNode().put("schema", schema.replace('\'', '"'));
+    for (String reference : references) {
+      String[] parts = reference.split("/", 2);
+      body.withArray("references").addObject().put("subject", parts[0]).put("version", parts[1]);
+    }
+    bodiesByUri.put(uri, body.toString());
+  }
+
+  private static Message createMessage(int id, int... content) {
+    ByteBuffer value = ByteBuffer.allocate(5 + content.length).put((byte) 0).putInt(id);
+    IntStream.of(content).forEach(each -> value.put((byte) each));
+    return new Message(null, Bytes.wrap(value.array()));
   }
 
   private void answerRequest(HttpExchange exchange) throws IOException {
