@@ -8,7 +8,7 @@ A Java consumer with `group.protocol=consumer` failed with `UnsupportedVersionEx
 
 | Question | Kafka | Ebb | Why |
 | --- | --- | --- | --- |
-| A member's epoch | Rises with each assignment | Constant from its join | A lost response then needs no previous epoch, and no commit fails for a race with a heartbeat. The owner of each partition fences late commits instead. |
+| A member's epoch | Rises with each assignment | Constant from its join | A lost response then needs no previous epoch, and no commit fails for a race with a heartbeat. The owner of each partition [fences late commits](../bugs/clients/commit-with-lost-partitions.md) instead. |
 | The target assignment | Stored | Computed from the stored assignments | It is sticky, so a new worker finds the same balance. Only ownership must be durable, and no answer leaves before it is. |
 | The stored form | Records of its own | The classic subscription and assignment, with one flag | `DescribeGroups`, backups and the size limits work unchanged. The Java admin client falls back to that API. |
 | Both protocols in one group | Converted online | The later protocol waits | Conversion needs a classic rebalance that the server leads. Waiting also allows a rolling restart, but the last old member reads all partitions. |

@@ -3,27 +3,27 @@ package dev.ebb.avro;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.ebb.api.Format;
 import dev.ebb.api.Message;
 import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.codec.DecodingException;
 import dev.ebb.avro.generated.Order;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.ebb.api.codec.DecodingException;
-import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.stream.IntStream;
-import org.apache.avro.generic.GenericRecord;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 import org.apache.avro.Schema;
 import org.apache.avro.SchemaBuilder;
+import org.apache.avro.generic.GenericRecord;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -146,8 +146,10 @@ class SchemaRegistryTest {
             .replace('\'', '"');
 
     assertThat(format.readValue(createMessage(7, 2, 6))).hasToString(expected.formatted(2, 2));
-    assertThat(format.readValue(createMessage(7, 2, 0, 6, 8))).hasToString(expected.formatted(0, 4));
-    assertThat(format.readValue(createMessage(8, 2, 2, 6, 6))).hasToString(expected.formatted(1, 3));
+    assertThat(format.readValue(createMessage(7, 2, 0, 6, 8)))
+        .hasToString(expected.formatted(0, 4));
+    assertThat(format.readValue(createMessage(8, 2, 2, 6, 6)))
+        .hasToString(expected.formatted(1, 3));
     assertThatThrownBy(() -> format.readValue(createMessage(8, 2, 0, 6, 8)))
         .isInstanceOf(DecodingException.class)
         .hasMessageContaining("several versions");

@@ -8,6 +8,7 @@ import dev.ebb.cluster.catalog.Renumbering;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.security.User;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -95,10 +96,28 @@ public final class Group {
       error = Errors.POLICY_VIOLATION;
     }
     if (error == Errors.NONE && !offsets.isEmpty()) {
-      writer.storeOffsets(offsets, callback);
+      storeOwnOffsets(identity, offsets, callback);
     } else {
       callback.accept(error);
     }
+  }
+
+  /**
+   * Kafka accepts any partition, so applications repeat the last offsets of those that they have
+   * lost. Such an offset is no error if the group has reached it.
+   */
+  private void storeOwnOffsets(
+      MemberIdentity identity, List<CommittedOffset> offsets, Consumer<Errors> callback) {
+    var own = new ArrayList<CommittedOffset>();
+    var others = new ArrayList<CommittedOffset>();
+    offsets.forEach(each -> (membership.hasOtherOwner(identity, each) ? others : own).add(each));
+    writer.storeOffsets(
+        own,
+        error ->
+            callback.accept(
+                error == Errors.NONE && !others.stream().allMatch(writer::hasReachedOffset)
+                    ? Errors.STALE_MEMBER_EPOCH
+                    : error));
   }
 
   /** Calls {@code callback} once all changes so far are stored, or with the error of a commit. */

@@ -11,8 +11,11 @@ import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.security.Right;
 import dev.ebb.cluster.security.User;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -26,6 +29,7 @@ final class GroupWriter {
   private final CatalogClient catalog;
   private final String groupId;
   private final Runnable onConflict;
+  private final Map<TopicPartition, Long> storedOffsets = new HashMap<>();
   private long revision;
   private boolean hasOffsets;
   private boolean isClosed;
@@ -60,6 +64,7 @@ final class GroupWriter {
     revision = stored.revision();
     owner = stored.owner();
     hasOffsets = !stored.offsets().isEmpty();
+    stored.offsets().forEach(this::recordOffset);
   }
 
   /**
@@ -72,6 +77,11 @@ final class GroupWriter {
       owner = user.name();
     }
     return user.name().equals(owner) || user.isGrantedGroup(groupId);
+  }
+
+  /** Returns whether the stored offset of its partition is at least {@code offset}. */
+  boolean hasReachedOffset(CommittedOffset offset) {
+    return storedOffsets.getOrDefault(getPartition(offset), -1L) >= offset.offset();
   }
 
   boolean isIdle() {
@@ -117,6 +127,14 @@ final class GroupWriter {
     queued.answerCommits(error);
   }
 
+  private void recordOffset(CommittedOffset offset) {
+    storedOffsets.put(getPartition(offset), offset.offset());
+  }
+
+  private static TopicPartition getPartition(CommittedOffset offset) {
+    return new TopicPartition(offset.topic(), offset.partition());
+  }
+
   private void sendUpdate() {
     if (inFlight != null || queued.isEmpty()) {
       return;
@@ -149,6 +167,7 @@ final class GroupWriter {
     Errors error = Errors.NONE;
     if (outcome.isAccepted()) {
       revision = nextRevision;
+      update.offsets.forEach(this::recordOffset);
     } else if (outcome.equals(Catalog.FULL)) {
       LOG.warn("Cannot store a consumer group: delete unused groups to free space");
       error = Errors.UNKNOWN_SERVER_ERROR;

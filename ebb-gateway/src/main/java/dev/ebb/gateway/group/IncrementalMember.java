@@ -78,7 +78,8 @@ record IncrementalMember(
         Set.copyOf(subscription.ownedPartitions()));
   }
 
-  Generation.Member toStored() {
+  /** The stored session timeout is what remains of it for the next worker of the group. */
+  Generation.Member toStored(int remainingSessionMs) {
     var subscription =
         new Subscription(
             topicNames,
@@ -96,7 +97,7 @@ record IncrementalMember(
             identity.instanceId(),
             clientId,
             clientHost,
-            (int) SESSION_TIMEOUT.toMillis(),
+            remainingSessionMs,
             rebalanceTimeoutMs,
             List.of(protocol)),
         Bytes.wrap(

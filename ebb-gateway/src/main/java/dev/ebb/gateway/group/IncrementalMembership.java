@@ -5,6 +5,7 @@ import dev.ebb.cluster.catalog.CommittedOffset;
 import dev.ebb.cluster.catalog.Generation;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.worker.topic.TopicService.TopicDescriptor;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -33,6 +34,9 @@ public final class IncrementalMembership implements Membership {
 
   private static final int LEAVING_EPOCH = ConsumerGroupHeartbeatRequest.LEAVE_GROUP_MEMBER_EPOCH;
 
+  /** A member's silence is stored in these steps, or each move of the group would end it. */
+  private static final Duration SILENCE_STEP = Duration.ofSeconds(5);
+
   /**
    * The answer to a heartbeat.
    *
@@ -58,6 +62,7 @@ public final class IncrementalMembership implements Membership {
 
   private int generationNumber;
   private int storedGenerationNumber;
+  private List<Integer> storedRemainingSessionsMs;
 
   IncrementalMembership(
       EventLoop loop, GroupWriter writer, Generation generation, Runnable onStoreFailed) {
@@ -69,8 +74,13 @@ public final class IncrementalMembership implements Membership {
     for (Generation.Member stored : generation.members()) {
       IncrementalMember member = IncrementalMember.fromStored(stored);
       putMember(member);
+      sessionDeadlinesNanos.put(
+          member.getId(),
+          loop.getNanoTime()
+              + TimeUnit.MILLISECONDS.toNanos(stored.subscription().sessionTimeoutMs()));
       member.assigned().forEach(partition -> targetIds.put(partition, member.getId()));
     }
+    storedRemainingSessionsMs = listRemainingSessionsMs();
   }
 
   @Override
@@ -89,7 +99,9 @@ public final class IncrementalMembership implements Membership {
         generationNumber,
         ConsumerProtocol.PROTOCOL_TYPE,
         selectAssignor().getName(),
-        members.values().stream().map(IncrementalMember::toStored).toList(),
+        members.values().stream()
+            .map(member -> member.toStored(getRemainingSessionMs(member.getId())))
+            .toList(),
         /* isIncremental= */ true);
   }
 
@@ -105,9 +117,6 @@ public final class IncrementalMembership implements Membership {
     }
   }
 
-  /**
-   * The epoch does not change with the assignment, so the partitions' owners fence a late commit.
-   */
   @Override
   public Errors acceptCommit(
       MemberIdentity identity, int generation, List<CommittedOffset> offsets) {
@@ -115,11 +124,16 @@ public final class IncrementalMembership implements Membership {
     if (member == null) {
       return Errors.UNKNOWN_MEMBER_ID;
     }
-    boolean hasOtherOwner =
-        offsets.stream()
-            .map(offset -> ownerIds.get(new TopicPartition(offset.topic(), offset.partition())))
-            .anyMatch(ownerId -> ownerId != null && !ownerId.equals(member.getId()));
-    return generation != member.epoch() || hasOtherOwner ? Errors.STALE_MEMBER_EPOCH : Errors.NONE;
+    return generation != member.epoch() ? Errors.STALE_MEMBER_EPOCH : Errors.NONE;
+  }
+
+  /**
+   * The epoch does not change with the assignment, so the partitions' owners fence a late commit.
+   */
+  @Override
+  public boolean hasOtherOwner(MemberIdentity identity, CommittedOffset offset) {
+    String ownerId = ownerIds.get(new TopicPartition(offset.topic(), offset.partition()));
+    return ownerId != null && !ownerId.equals(identity.memberId());
   }
 
   @Override
@@ -134,6 +148,11 @@ public final class IncrementalMembership implements Membership {
     if (!expired.isEmpty()) {
       expired.forEach(this::removeMember);
       storeGeneration();
+    } else if (generationNumber == storedGenerationNumber
+        && !listRemainingSessionsMs().equals(storedRemainingSessionsMs)) {
+      // The number stays, since no heartbeat need wait for this.
+      storedRemainingSessionsMs = listRemainingSessionsMs();
+      writer.storeGeneration(getGeneration(), _ -> {});
     }
   }
 
@@ -207,7 +226,7 @@ public final class IncrementalMembership implements Membership {
   private boolean exceedsLimits(IncrementalMember member, @Nullable IncrementalMember replaced) {
     // The other half is for the assignments.
     return (replaced == null && members.size() >= GroupMembers.MAX_COUNT)
-        || getGeneration().estimateBytes() + member.toStored().subscription().estimateBytes()
+        || getGeneration().estimateBytes() + member.toStored(0).subscription().estimateBytes()
             > CatalogChange.MAX_PART_BYTES / 2;
   }
 
@@ -301,6 +320,17 @@ public final class IncrementalMembership implements Membership {
     targetTopics = null;
   }
 
+  private List<Integer> listRemainingSessionsMs() {
+    return members.keySet().stream().map(this::getRemainingSessionMs).toList();
+  }
+
+  private int getRemainingSessionMs(String memberId) {
+    long remainingNanos =
+        Objects.requireNonNull(sessionDeadlinesNanos.get(memberId)) - loop.getNanoTime();
+    long stepCount = Math.max(1, Math.ceilDiv(remainingNanos, SILENCE_STEP.toNanos()));
+    return (int) (stepCount * SILENCE_STEP.toMillis());
+  }
+
   private boolean hasPassed(@Nullable Long deadlineNanos) {
     return deadlineNanos != null && loop.getNanoTime() - deadlineNanos > 0;
   }
@@ -308,6 +338,7 @@ public final class IncrementalMembership implements Membership {
   private void storeGeneration() {
     int number = ++generationNumber;
     Generation generation = getGeneration();
+    storedRemainingSessionsMs = listRemainingSessionsMs();
     if (generation.estimateBytes() > CatalogChange.MAX_PART_BYTES) {
       onStoreFailed.run();
       return;

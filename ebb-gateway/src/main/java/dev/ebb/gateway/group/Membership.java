@@ -14,6 +14,13 @@ sealed interface Membership permits ClassicMembership, IncrementalMembership {
   /** Returns why a client may not commit {@code offsets}, or {@link Errors#NONE}. */
   Errors acceptCommit(MemberIdentity identity, int generation, List<CommittedOffset> offsets);
 
+  /**
+   * Returns whether a member other than the committing one reads the partition of {@code offset}.
+   */
+  default boolean hasOtherOwner(MemberIdentity identity, CommittedOffset offset) {
+    return false;
+  }
+
   void applyTimeouts();
 
   /** Answers the requests that wait for other members. */

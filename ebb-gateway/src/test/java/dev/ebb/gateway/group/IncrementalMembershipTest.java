@@ -3,6 +3,7 @@ package dev.ebb.gateway.group;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ebb.cluster.catalog.CatalogAnswer;
+import dev.ebb.cluster.catalog.CommittedOffset;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.gateway.kafka.FakeCatalog;
 import dev.ebb.simulation.Simulation;
@@ -11,7 +12,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -146,6 +149,70 @@ class IncrementalMembershipTest {
       assertThat(second >= 20 || clients.get(1).reading.isEmpty()).isTrue();
     }
     assertThat(clients.get(1).reading).hasSize(12);
+  }
+
+  @Test
+  void removesASilentMemberAlthoughTheGroupKeepsMoving() {
+    runRounds(clients, Duration.ofSeconds(10));
+    List<Client> others = clients.subList(1, 4);
+    List<Integer> epochs = others.stream().map(client -> client.epoch).toList();
+
+    for (int moveCount = 0; moveCount < 6; moveCount++) {
+      moveGroup();
+      runRounds(others, Duration.ofSeconds(11));
+      assertThat(moveCount >= 4 || others.getFirst().reading.size() == 3).isTrue();
+    }
+
+    assertThat(others).allMatch(client -> client.reading.size() == 4);
+    assertThat(others).map(client -> client.epoch).isEqualTo(epochs);
+  }
+
+  @Test
+  void givesAMemberThatHasReturnedItsWholeSessionAfterAMove() {
+    runRounds(clients, Duration.ofSeconds(10));
+    List<Client> others = clients.subList(1, 4);
+    runRounds(others, Duration.ofSeconds(40));
+    runRounds(clients, Duration.ofSeconds(2));
+    moveGroup();
+    runRounds(others, Duration.ofSeconds(40));
+
+    assertThat(others).allMatch(client -> client.reading.size() == 3);
+  }
+
+  /** Applications often keep committing the last offsets of partitions that they have lost. */
+  @Test
+  void storesOnlyTheOwnPartitionsOfACommit() {
+    Client first = clients.getFirst();
+    runRounds(List.of(first), Duration.ofSeconds(2));
+    Set<TopicPartition> all = first.reading;
+    assertThat(commitOffsets(first, all, _ -> 5)).isEqualTo(Errors.NONE);
+    runRounds(clients, Duration.ofSeconds(10));
+    moveGroup();
+    Client second = clients.get(1);
+    assertThat(commitOffsets(second, second.reading, _ -> 7)).isEqualTo(Errors.NONE);
+
+    assertThat(commitOffsets(first, all, each -> first.reading.contains(each) ? 8 : 5))
+        .isEqualTo(Errors.NONE);
+    assertThat(commitOffsets(first, all, _ -> 9)).isEqualTo(Errors.STALE_MEMBER_EPOCH);
+    assertThat(catalog.loadGroup("group").join().group().offsets())
+        .map(CommittedOffset::offset)
+        .containsExactlyInAnyOrder(9L, 9L, 9L, 7L, 7L, 7L, 5L, 5L, 5L, 5L, 5L, 5L);
+  }
+
+  private Errors commitOffsets(
+      Client client, Set<TopicPartition> partitions, ToLongFunction<TopicPartition> offsets) {
+    var result = new CompletableFuture<Errors>();
+    group.commitOffsets(
+        client.identity,
+        client.epoch,
+        partitions.stream()
+            .map(
+                each ->
+                    new CommittedOffset(
+                        each.topic(), each.partition(), offsets.applyAsLong(each), ""))
+            .toList(),
+        result::complete);
+    return simulation.await(result);
   }
 
   private void runRounds(List<Client> active, Duration duration) {
