@@ -4,8 +4,11 @@ import static dev.ebb.api.InvalidPipelineException.requireArgument;
 
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
+import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.api.state.MapState;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -82,6 +85,12 @@ public final class Deduplication<K, T> {
       }
       return new ArrivalDeduplicator<>(
           ids.selector,
+          withinMs,
+          new MapState.Descriptor<>(
+                  Stage.SendTimeProvider.STATE_NAME,
+                  ids.codec,
+                  Codecs.ofList(Codecs.ofRecord(Emission.class)))
+              .withTtl(within),
           new MapState.Descriptor<>("seen", ids.codec, Codecs.BOOLEAN).withTtl(within));
     }
     requireArgument(name, "timeSelector", timing.timeSelector());
@@ -94,20 +103,116 @@ public final class Deduplication<K, T> {
         TimeBuffer.create("ids", ids.codec));
   }
 
-  /** Its state expires by the task's time. The clock of joins lags, which would drop records. */
+  /** The times of a record that has reached the stage {@code delayMs} after its arrival. */
+  record Emission(long arrivalTimeMs, long ageMs, long clockId, boolean isContinuous, long delayMs)
+      implements Stage.RecordTimes {
+    /** A record that takes longer from its sender to the stage was held back. */
+    private static final long MAX_LATENCY_MS = 500;
+
+    static Emission create(Stage.RecordTimes times, long nowMs) {
+      return new Emission(
+          times.arrivalTimeMs(),
+          times.ageMs(),
+          times.clockId(),
+          times.isContinuous(),
+          nowMs - times.arrivalTimeMs());
+    }
+
+    long getTaskTimeMs() {
+      return arrivalTimeMs + delayMs;
+    }
+
+    /**
+     * The task's times decide, unless the earlier times refute them. Those of a blocked sender
+     * overstate its records' distance, so only a continuous one's can separate two records.
+     */
+    boolean isWithin(long withinMs, Emission other) {
+      boolean isCloseInTask = Math.abs(getTaskTimeMs() - other.getTaskTimeMs()) < withinMs;
+      if (!isHeldBack() && !other.isHeldBack()) {
+        return isCloseInTask;
+      }
+      if (clockId == NO_CLOCK_ID || clockId != other.clockId) {
+        long earliestMs = Math.min(getSendTimeMs(), other.getSendTimeMs());
+        return isCloseInTask
+            || Math.max(arrivalTimeMs, other.arrivalTimeMs) - earliestMs < withinMs;
+      }
+      long distanceMs = getSendTimeMs() - other.getSendTimeMs();
+      Emission later = distanceMs > 0 ? this : other;
+      return Math.abs(distanceMs) < withinMs || (isCloseInTask && !later.isContinuous);
+    }
+
+    private boolean isHeldBack() {
+      return ageMs + delayMs > MAX_LATENCY_MS;
+    }
+  }
+
+  /**
+   * Compares send times, and keeps them until its inputs have confirmed the end of their period.
+   *
+   * @param emissions an id has several only while an input is held back.
+   * @param seen the ids that earlier revisions have emitted
+   */
   record ArrivalDeduplicator<K, T, I>(
-      Function<T, I> idSelector, MapState.Descriptor<I, Boolean> seen)
-      implements KeyedProcessFunction<K, T, T> {
+      Function<T, I> idSelector,
+      long withinMs,
+      MapState.Descriptor<I, List<Emission>> emissions,
+      MapState.Descriptor<I, Boolean> seen)
+      implements KeyedProcessFunction<K, T, T>, Stage.SendTimeProvider {
+    /** Bounds the cost of a record while another input stays behind for many periods. */
+    private static final int MAX_TIME_COUNT = 256;
+
+    @Override
+    public long getComparedPeriodMs() {
+      return withinMs;
+    }
+
     @Override
     public void process(T record, KeyedContext<K, T> context) {
       I id = idSelector.apply(record);
-      MapState<I, Boolean> state = context.getState(seen);
-      if (state.get(id) == null) {
-        state.put(id, true);
+      boolean isFirst =
+          (context instanceof Stage.SendTimeContext times
+                  && !ReplayRules.DEDUPLICATION_BY_TASK_TIME.isActive())
+              ? tryAddSendTime(id, times, context)
+              : tryMarkSeen(id, context.getState(seen));
+      if (isFirst) {
         context.emit(record);
       } else {
         context.incrementCounter(COUNTER_NAME, 1);
       }
+    }
+
+    private boolean tryAddSendTime(I id, Stage.SendTimeContext times, KeyedContext<K, T> context) {
+      MapState<I, List<Emission>> state = context.getState(emissions);
+      List<Emission> earlier = state.get(id);
+      Emission added = Emission.create(times.getRecordTimes(), context.getTimeMs());
+      if (earlier == null) {
+        if (times.hasUsedMap(seen.name()) && context.getState(seen).get(id) != null) {
+          return false;
+        }
+        state.put(id, List.of(added));
+        return true;
+      }
+      var kept = new ArrayList<Emission>();
+      for (Emission emission : earlier) {
+        if (emission.isWithin(withinMs, added)) {
+          return false;
+        }
+        if (times.getConfirmedTimeMs() - emission.getTaskTimeMs() < withinMs
+            && kept.size() < MAX_TIME_COUNT) {
+          kept.add(emission);
+        }
+      }
+      kept.addFirst(added);
+      state.put(id, kept);
+      return true;
+    }
+
+    private boolean tryMarkSeen(I id, MapState<I, Boolean> state) {
+      boolean isFirst = state.get(id) == null;
+      if (isFirst) {
+        state.put(id, true);
+      }
+      return isFirst;
     }
   }
 }

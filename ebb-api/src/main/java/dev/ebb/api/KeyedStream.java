@@ -106,7 +106,7 @@ public final class KeyedStream<K, T> extends Stream<T> {
 
   /**
    * Starts a stage that drops a record if it has emitted one with the same key less than {@code
-   * within} earlier, by the task's time.
+   * within} earlier. It goes by the task's time, or by send times after an outage.
    */
   public Deduplication<K, T> deduplicate(Duration within) {
     return new Deduplication<>(this, within);

@@ -73,6 +73,47 @@ public record Stage(
     boolean isJoin();
   }
 
+  /** The function of a {@link KeyedProcess} that may compare its records' send times. */
+  public interface SendTimeProvider {
+    /** The name of its map that expires by the time that its inputs have confirmed. */
+    String STATE_NAME = "sent";
+
+    /** See {@link Stage#getComparedPeriodMs}. */
+    long getComparedPeriodMs();
+  }
+
+  /** When a record was sent and has arrived, in task time. */
+  public interface RecordTimes {
+    long NO_CLOCK_ID = 0;
+
+    /** Returns when it has reached its topic, or when a timer or a call's result has caused it. */
+    long arrivalTimeMs();
+
+    /** Returns for how long the cluster had held it back by then, or 0 if that is unknown. */
+    long ageMs();
+
+    /** Only the send times of equal ids are comparable, and none of {@link #NO_CLOCK_ID}. */
+    long clockId();
+
+    /** Returns whether its sender cannot have been blocked during the period before it. */
+    boolean isContinuous();
+
+    default long getSendTimeMs() {
+      return arrivalTimeMs() - ageMs();
+    }
+  }
+
+  /** What the engine's {@link KeyedContext} offers a {@link SendTimeProvider}. */
+  public interface SendTimeContext {
+    RecordTimes getRecordTimes();
+
+    /** Returns the send time up to which the stage has had all records. */
+    long getConfirmedTimeMs();
+
+    /** Returns whether the stage may have used the map {@code stateName} in this task. */
+    boolean hasUsedMap(String stateName);
+  }
+
   /** See {@link Stream#combine}. */
   public record Combine(
       Function<Object, Object> groupSelector, BinaryOperator<Object> merger, Duration maxDelay)
@@ -139,6 +180,14 @@ public record Stage(
     return operation instanceof KeyedProcess(Object function)
         && function instanceof JoinProvider provider
         && provider.isJoin();
+  }
+
+  /** Returns the period within which this stage compares send times, or 0 if it does not. */
+  public long getComparedPeriodMs() {
+    return operation instanceof KeyedProcess(Object function)
+            && function instanceof SendTimeProvider provider
+        ? provider.getComparedPeriodMs()
+        : 0;
   }
 
   /** Returns null unless this stage is a table. */

@@ -1,6 +1,7 @@
 package dev.ebb.testkit;
 
 import dev.ebb.api.KeyedContext;
+import dev.ebb.api.Stage;
 import dev.ebb.api.state.BlobState;
 import dev.ebb.api.state.ListState;
 import dev.ebb.api.state.MapState;
@@ -9,7 +10,8 @@ import dev.ebb.api.state.ValueState;
 import java.util.function.UnaryOperator;
 
 /** Also checks the codec of each state value that is written. */
-final class CheckedKeyedContext extends CheckedContext implements KeyedContext<Object, Object> {
+final class CheckedKeyedContext extends CheckedContext
+    implements KeyedContext<Object, Object>, Stage.SendTimeContext {
   private final KeyedContext<Object, Object> context;
 
   CheckedKeyedContext(
@@ -66,6 +68,21 @@ final class CheckedKeyedContext extends CheckedContext implements KeyedContext<O
             state.name(),
             checkCodec(state.nameCodec(), "the names in state", state.name()),
             state.ttl()));
+  }
+
+  @Override
+  public Stage.RecordTimes getRecordTimes() {
+    return ((Stage.SendTimeContext) context).getRecordTimes();
+  }
+
+  @Override
+  public long getConfirmedTimeMs() {
+    return ((Stage.SendTimeContext) context).getConfirmedTimeMs();
+  }
+
+  @Override
+  public boolean hasUsedMap(String stateName) {
+    return ((Stage.SendTimeContext) context).hasUsedMap(stateName);
   }
 
   @Override

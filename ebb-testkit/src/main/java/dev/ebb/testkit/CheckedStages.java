@@ -136,7 +136,8 @@ final class CheckedStages {
       implements KeyedProcessFunction<Object, Object, Object>,
           Stage.WindowProvider,
           Stage.TimingProvider,
-          Stage.JoinProvider {
+          Stage.JoinProvider,
+          Stage.SendTimeProvider {
     @Override
     public String describeTiming() {
       return stage.describeTiming();
@@ -160,6 +161,11 @@ final class CheckedStages {
     @Override
     public long getOutputDelayMs() {
       return stage.getOutputDelayMs();
+    }
+
+    @Override
+    public long getComparedPeriodMs() {
+      return stage.getComparedPeriodMs();
     }
 
     @Override

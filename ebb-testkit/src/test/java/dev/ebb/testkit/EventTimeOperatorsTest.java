@@ -17,6 +17,8 @@ import dev.ebb.api.Pipeline;
 import dev.ebb.api.WindowedStream;
 import dev.ebb.api.Windows;
 import dev.ebb.api.codec.Codecs;
+import dev.ebb.api.compat.ReplayRules;
+import dev.ebb.api.compat.Revision;
 import dev.ebb.api.state.SortedMapState;
 import dev.ebb.cluster.TaskId;
 import java.time.Duration;
@@ -27,8 +29,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What {@link EventTimeModelTest} does not cover: processing time, failures and bad arguments. */
 class EventTimeOperatorsTest {
@@ -163,12 +165,11 @@ class EventTimeOperatorsTest {
     assertThat(cluster.getTexts("out")).containsExactly("a 1 x", "a 2 x");
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "Ids expire by the task's time, which goes on while a duplicate waits",
-      withExceptions = AssertionError.class)
-  void dropsDuplicateThatWaitedForPausedTask() {
+  @ParameterizedTest
+  @EnumSource(names = {"V4", "V5"})
+  void deduplicatesRecordsThatWaitedForPausedTaskByTheirSendTimes(Revision revision) {
     ManualCluster cluster = createDeduplication();
+    cluster.revision = revision;
     cluster.sendTexts(SOURCE, List.of("a 1 x"));
     cluster.advanceTime(500);
     cluster.pausedTasks.add(new TaskId(1, 0));
@@ -178,7 +179,25 @@ class EventTimeOperatorsTest {
     cluster.pausedTasks.clear();
     cluster.runUntilIdle();
 
-    assertThat(cluster.getTexts("out")).containsExactly("a 1 x");
+    assertThat(cluster.getTexts("out"))
+        .hasSize(ReplayRules.DEDUPLICATION_BY_TASK_TIME.isActiveIn(revision) ? 2 : 1);
+  }
+
+  @Test
+  void dropsDuplicateOfRecordThatAnEarlierRevisionHasEmitted() {
+    ManualCluster cluster = createDeduplication();
+    cluster.revision = Revision.V4;
+    cluster.sendTexts(SOURCE, List.of("a 1 x"));
+    cluster.runUntilIdle();
+
+    cluster.revision = Revision.V5;
+    for (String text : List.of("a 2 x", "a 3 x")) {
+      cluster.advanceTime(700);
+      cluster.sendTexts(SOURCE, List.of(text));
+      cluster.runUntilIdle();
+    }
+
+    assertThat(cluster.getTexts("out")).containsExactly("a 1 x", "a 3 x");
   }
 
   @Test

@@ -210,6 +210,9 @@ public enum ReplayRules {
   /** The watermark passes a forwarded producer before the failure of its forwarder can show. */
   UNAWAITED_FORWARDERS(Revision.V4),
 
+  /** A deduplication goes by the task's time, also for records that the cluster has held back. */
+  DEDUPLICATION_BY_TASK_TIME(Revision.V4),
+
   // Outputs and handoffs
 
   /** A block's outputs are routed and sent at once, whatever their size. */

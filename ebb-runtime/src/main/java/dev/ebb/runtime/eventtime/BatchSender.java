@@ -87,6 +87,16 @@ public sealed interface BatchSender permits SourceReport, BatchSender.Producer {
    */
   BatchSender describePart(List<Message> messages);
 
+  long id();
+
+  /** Returns the timestamp that stands for the batch's records, which is positive if known. */
+  default long getTimestampMs() {
+    return switch (this) {
+      case SourceReport report -> report.maxTimestampMs();
+      case Producer producer -> producer.timestampMs;
+    };
+  }
+
   static BatchSender decodeSender(Bytes encoded) {
     var decoder = new Decoder(encoded);
     return Codecs.LONG.decode(decoder) == Producer.MARKER

@@ -32,7 +32,7 @@ record ProducerClock(
   private static final long LONG_RETENTION_MS = 86_400_000;
 
   /** Less than this is jitter. */
-  private static final long MIN_GAIN_MS = 100;
+  static final long MIN_GAIN_MS = 100;
 
   private static final long NEVER = Long.MIN_VALUE / 2;
 

@@ -22,7 +22,7 @@ public final class SendTimeTracker {
   private static final long MAX_FIRST_BATCH_DELAY_MS = 120_000;
 
   /** A worker that its clients cannot reach is fenced within this time. */
-  private static final long MAX_DETECTION_TIME_MS = 5000;
+  static final long MAX_DETECTION_TIME_MS = 5000;
 
   /**
    * The stored form.
@@ -117,9 +117,15 @@ public final class SendTimeTracker {
   }
 
   public long getSendTimeMs() {
-    return Math.min(
-        Math.min(limitToLastBatch(nowMs), producers.getForwarderHold().sendTimeMs()),
-        findEarliestBacklogMs());
+    return Math.min(getTimeBeforeFaultsMs(), findEarliestBacklogMs());
+  }
+
+  /**
+   * Like {@link #getSendTimeMs}, but by the timestamps alone. Those of a blocked producer keep
+   * rising, so this time also advances under a lasting overload.
+   */
+  public long getTimestampMs() {
+    return Math.min(getTimeBeforeFaultsMs(), producers.getHold().sendTimeMs());
   }
 
   /** See {@link ProducerTracker#getUpdateTimeMs}. */
@@ -139,6 +145,11 @@ public final class SendTimeTracker {
                   : nowMs - clock.getLagMs(nowMs));
     }
     return sendTimeMs;
+  }
+
+  /** Returns a time that precedes any fault which is still undetected. */
+  private long getTimeBeforeFaultsMs() {
+    return Math.min(limitToLastBatch(nowMs), producers.getForwarderHold().sendTimeMs());
   }
 
   private long limitToLastBatch(long timeMs) {
@@ -161,7 +172,7 @@ public final class SendTimeTracker {
     }
   }
 
-  private static long getMaxBackoffMs(IngressStall stall) {
+  static long getMaxBackoffMs(IngressStall stall) {
     if (stall.kind() == IngressStall.Kind.DISCONNECTION
         || stall.refusedProducerIds().contains(IngressStall.MISDIRECTED_PRODUCERS_ID)) {
       return ProducerTracker.RECONNECT_TIMEOUT_MS;

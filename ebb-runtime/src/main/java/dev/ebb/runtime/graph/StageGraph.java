@@ -27,6 +27,7 @@ public final class StageGraph {
   private final int[] chainIndexByStage;
   private final BitSet eventTimeReaders;
   private final BitSet watermarkReaders;
+  private final BitSet sendTimeReaders;
 
   /** The context class loader with which the pipeline was defined. */
   final @Nullable ClassLoader classLoader = ClassLoaderScope.getCurrentLoader();
@@ -62,6 +63,7 @@ public final class StageGraph {
     }
     eventTimeReaders = findReaders(Stage::usesEventTime);
     watermarkReaders = findReaders(stage -> stage.usesEventTime() || stage.isJoin());
+    sendTimeReaders = findReaders(stage -> stage.getComparedPeriodMs() > 0);
     addBroadcastEdges();
     chains = numberChains(groups, known);
     tablePaths = new TablePaths(this);
@@ -133,6 +135,11 @@ public final class StageGraph {
     return edges.stream()
         .filter(edge -> edge.upstream().index() == stage.index())
         .anyMatch(edge -> edge.input().keySelector() != null || feedsKeySelector(edge.target()));
+  }
+
+  /** Returns whether {@code edge} leads to a stage that compares send times. */
+  public boolean carriesSendTimes(Edge edge) {
+    return sendTimeReaders.get(edge.target().index()) && !edge.isBroadcast();
   }
 
   /** Returns the edges that start at a stage of the chain. */

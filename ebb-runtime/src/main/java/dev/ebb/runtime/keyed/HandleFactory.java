@@ -72,7 +72,7 @@ record HandleFactory(
     if (!usesExpiringTable(tableName, /* isPreferred= */ true)) {
       return slotted.apply(descriptor.ttl());
     }
-    Ttl ttl = expiry.createTtl(stageName, descriptor.ttl());
+    Ttl ttl = expiry.createMapTtl(stageName, descriptor.name(), descriptor.ttl());
     return new LayeredMap<>(
         new LazyHandle<>(state.getTable(named.tableName()), () -> slotted.apply(null)),
         new HashedMap<>(openExpiringTable(tableName), keyCodec, valueCodec, ttl),

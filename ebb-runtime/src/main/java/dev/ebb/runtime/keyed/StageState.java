@@ -69,6 +69,12 @@ public final class StageState implements StatePrefetcher {
     return value != null ? value : factory.openValue(descriptor).find();
   }
 
+  /** Returns whether the task has a table of the state {@code stateName}, in any form. */
+  public boolean hasTable(String kind, String stateName) {
+    String tableName = factory.getTableName(kind, stateName);
+    return state.getTable(tableName).exists() || factory.expiry().getTable(tableName).exists();
+  }
+
   /** Has the next accesses choose their stored form again, as another revision may run them. */
   public void clearHandles() {
     handles.clear();

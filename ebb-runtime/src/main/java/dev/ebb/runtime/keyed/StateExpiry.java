@@ -68,7 +68,10 @@ public final class StateExpiry {
     return queued;
   }
 
-  /** Names the stages whose entries follow {@link #expireJoinEntries}. */
+  /**
+   * Names the stages, or single maps as {@code STAGE/MAP}, whose entries follow {@link
+   * #expireJoinEntries}.
+   */
   public void setJoinNames(List<String> stageNames) {
     joinNames = Set.copyOf(stageNames);
     queued.setJoinNames(stageNames);
@@ -137,6 +140,11 @@ public final class StateExpiry {
 
   Ttl createTtl(String stageName, @Nullable Duration ttl) {
     return new Ttl(joinNames.contains(stageName) ? joinClock : taskClock, writeClock, ttl);
+  }
+
+  Ttl createMapTtl(String stageName, String stateName, @Nullable Duration ttl) {
+    String mapName = stageName + '/' + stateName;
+    return createTtl(joinNames.contains(mapName) ? mapName : stageName, ttl);
   }
 
   /** Returns the table with deadlines of the state that {@code tableName} names. */

@@ -85,6 +85,7 @@ final class ChainContext {
   final OriginPaths originPaths;
 
   final BoundedOutput output;
+  final SendTimes sendTimes;
 
   /** Null in a cluster that this release has created, and in a speculative run. */
   final @Nullable StateUpgrade upgrade;
@@ -128,6 +129,7 @@ final class ChainContext {
     originPaths = new OriginPaths(topology.graph());
     this.state = state;
     scratch = state.getBuffers().createEncoder();
+    sendTimes = new SendTimes(this);
     this.output = new BoundedOutput(state, output, topology.getVersion());
     state.getSchemas().setLayout(topology.layout());
     sources = topology.getChain(task).isSource() ? new SourceTable(state) : null;
@@ -201,6 +203,11 @@ final class ChainContext {
   /** Returns whether the current block is the replay of one that ran with {@code rule}. */
   boolean follows(ReplayRules rule) {
     return rule.isActiveIn(revision);
+  }
+
+  /** Returns whether the state of {@code stage} expires by the time that its inputs confirm. */
+  boolean expiresByConfirmation(Stage stage) {
+    return stage.isJoin() || sendTimes.isReadBy(stage);
   }
 
   /** Has each stage send its watermark in the current block, changed or not. */

@@ -15,6 +15,7 @@ import dev.ebb.cluster.control.TaskProgress;
 import dev.ebb.cluster.metadata.Layout;
 import dev.ebb.runtime.eventtime.BatchSender;
 import dev.ebb.runtime.eventtime.IngressStall;
+import dev.ebb.runtime.eventtime.SendTime;
 import dev.ebb.runtime.eventtime.compat.Stall;
 import dev.ebb.runtime.graph.Edge;
 import dev.ebb.runtime.graph.Speculation;
@@ -316,6 +317,7 @@ public final class ChainExecutor {
           return true;
         });
     watermarks.finishBlock();
+    chain.sendTimes.finishBlock();
     chain.output.getQueues().forEach(OutputQueue::storeAllChunks);
     chain.output.getLargeDeadLetters().storeDeadLetters();
     if (!chain.isSpeculative) {
@@ -406,6 +408,23 @@ public final class ChainExecutor {
     return 1;
   }
 
+  /** Returns false if the first of {@code handoffs} needs a new batch for its send time. */
+  public boolean canExtendBatch(Decoder handoffs) {
+    if (!chain.sendTimes.isActive()) {
+      return true;
+    }
+    Bytes start = handoffs.readRaw(0);
+    var rest = new Decoder(new Bytes(start.array(), start.offset(), handoffs.getRemaining()));
+    var handoff = new Decoder(rest.readBytes());
+    SendTime time = HandoffHeader.readSendTime(handoff.readVarLong(), handoff);
+    return time == null || chain.sendTimes.isSimultaneous(time);
+  }
+
+  /** Returns how many of a sender's {@code messages} can share a batch, by their send times. */
+  public int countSimultaneous(BatchSender sender, List<Message> messages) {
+    return chain.sendTimes.countSimultaneous(sender, messages);
+  }
+
   /** Offers a record that another task's {@link ChainOutput#appendHandoff} received. */
   public void offerHandoff(Bytes handoff, int senderVersion) {
     decoder.reset(handoff.array(), handoff.offset(), handoff.length());
@@ -420,6 +439,10 @@ public final class ChainExecutor {
           new Bytes(handoff.array(), handoff.offset(), handoff.length() - RecordOrigin.SIZE_BYTES);
     }
     int linkIndex = (int) HandoffHeader.getLinkIndex(header);
+    SendTime sendTime = HandoffHeader.readSendTime(header, decoder);
+    if (sendTime != null) {
+      chain.sendTimes.addHandoff(sendTime);
+    }
     HandoffReader reader = readersByLink[linkIndex];
     lastReader = reader;
     long position = chain.takeInputPosition();
@@ -493,6 +516,7 @@ public final class ChainExecutor {
     }
     combineStages.restoreBuffers();
     chain.storeSourceReport();
+    chain.sendTimes.beginBatch();
     replayer.replayPending();
     if (!chain.continueUpgrade(shouldYield)) {
       return false; // A dead letter has chosen its key's state.
@@ -502,7 +526,9 @@ public final class ChainExecutor {
       if (!drainRecords(shouldYield)) {
         return false;
       }
+      chain.sendTimes.finishInputs();
       if (chain.isSpeculative || !fireTimers(shouldYield)) {
+        chain.sendTimes.finishBatch();
         chain.clearKeys();
         chain.sender = null;
         for (Operator operator : operators) {
@@ -522,6 +548,7 @@ public final class ChainExecutor {
   private void prepareBlock() {
     if (!isLoaded) {
       watermarks.forEach(StageWatermark::loadTime);
+      chain.sendTimes.loadState();
       Arrays.stream(operators).forEach(Operator::loadState);
       chain.output.getQueues().forEach(OutputQueue::loadBounds);
       counters.loadTotals();

@@ -1,5 +1,6 @@
 package dev.ebb.runtime.operator;
 
+import dev.ebb.api.Stage;
 import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.control.TaskProgress;
@@ -35,12 +36,16 @@ final class ChainWatermarks {
       List<Edge> edges =
           graph.getEdges().stream()
               .filter(edge -> edge.upstream().index() == operator.stage.index())
-              .filter(usesHandoffs ? graph::carriesEventTime : graph::carriesWatermarks)
+              .filter(
+                  edge ->
+                      usesHandoffs
+                          ? graph.carriesEventTime(edge)
+                          : graph.carriesWatermarks(edge) || chain.sendTimes.isCarriedBy(edge))
               .toList();
       operator.watermark = null;
       if (!edges.isEmpty()
           || operator.stage.usesEventTime()
-          || (operator.stage.isJoin() && !usesHandoffs)) {
+          || (chain.expiresByConfirmation(operator.stage) && !usesHandoffs)) {
         operator.watermark =
             usesHandoffs
                 ? new ReplayedStageWatermark(chain, operator, edges)
@@ -54,9 +59,11 @@ final class ChainWatermarks {
         timerOperators.add(operator);
       }
     }
-    joins = stages.stream().filter(each -> each.operator.stage.isJoin()).toList();
+    joins =
+        stages.stream().filter(each -> chain.expiresByConfirmation(each.operator.stage)).toList();
     if (chain.expiry != null) {
-      chain.expiry.setJoinNames(joins.stream().map(join -> join.operator.stage.name()).toList());
+      chain.expiry.setJoinNames(
+          joins.stream().map(join -> nameConfirmedState(join.operator.stage)).toList());
     }
   }
 
@@ -75,7 +82,11 @@ final class ChainWatermarks {
   }
 
   void offerStall(IngressStall stall) {
-    pendingStall = () -> partitionSources.forEach(source -> source.applyStall(stall));
+    pendingStall =
+        () -> {
+          partitionSources.forEach(source -> source.applyStall(stall));
+          chain.sendTimes.applyStall(stall);
+        };
   }
 
   void offerLegacyStall(Stall stall) {
@@ -114,7 +125,7 @@ final class ChainWatermarks {
   long getJoinTimeMs() {
     long timeMs = chain.timeMs;
     for (StageWatermark join : joins) {
-      timeMs = Math.min(timeMs, join.current.confirmedTimeMs());
+      timeMs = Math.min(timeMs, join.getExpiryTimeMs());
     }
     return timeMs;
   }
@@ -155,5 +166,9 @@ final class ChainWatermarks {
 
   List<TaskProgress.StageWatermark> describeProgress(long nowMs) {
     return stages.stream().map(stage -> stage.describeProgress(nowMs)).toList();
+  }
+
+  private static String nameConfirmedState(Stage stage) {
+    return stage.isJoin() ? stage.name() : stage.name() + '/' + Stage.SendTimeProvider.STATE_NAME;
   }
 }

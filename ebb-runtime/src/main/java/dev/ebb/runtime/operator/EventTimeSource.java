@@ -29,7 +29,10 @@ final class EventTimeSource implements PartitionSource {
   private final BatchTimes times;
   private final TaskValue<PartitionProgress> progress;
 
-  /** Null unless the stage leads to a join: event times, like timestamps, can hide a backlog. */
+  /**
+   * Null unless the stage leads to a join or a deduplication: event times, like timestamps, can
+   * hide a backlog.
+   */
   private final @Nullable InputConfirmation joinInput;
 
   private PartitionWatermark partition;
@@ -41,8 +44,11 @@ final class EventTimeSource implements PartitionSource {
     progress =
         new TaskValue<>(chain.state, TABLE_PREFIX + stage.name(), CODEC, PartitionProgress.INITIAL);
     joinInput =
-        WatermarkPaths.leadsToJoin(stage, chain.topology.graph())
-            ? new InputConfirmation(chain, stage.name())
+        WatermarkPaths.leadsTo(stage, chain.topology.graph(), chain::expiresByConfirmation)
+            ? new InputConfirmation(
+                chain,
+                stage.name(),
+                WatermarkPaths.leadsTo(stage, chain.topology.graph(), Stage::isJoin))
             : null;
     partition = new PartitionWatermark(settings, PartitionProgress.INITIAL, chain.timeMs);
   }

@@ -20,7 +20,9 @@ public final class EventTimeTables {
 
   public static boolean containsTable(String tableName) {
     return tableName.equals(SourceTable.TABLE_NAME)
+        || tableName.equals(SendTimes.TABLE_NAME)
         || tableName.startsWith(InputConfirmation.TABLE_PREFIX)
+        || tableName.startsWith(StageWatermark.CONFIRMED_TABLE_PREFIX)
         || ExpiryClock.containsTable(tableName)
         || tableName.startsWith(EventTimeSource.TABLE_PREFIX)
         || tableName.startsWith(WatermarkMerger.TABLE_PREFIX)
@@ -40,6 +42,12 @@ public final class EventTimeTables {
       int shardCount) {
     if (tableName.startsWith(InputConfirmation.TABLE_PREFIX)) {
       return Optional.of(InputConfirmation.mergeStoredValues(valuesByOldShard.values()));
+    }
+    if (tableName.startsWith(StageWatermark.CONFIRMED_TABLE_PREFIX)) {
+      return valuesByOldShard.values().stream().findFirst();
+    }
+    if (tableName.equals(SendTimes.TABLE_NAME)) {
+      return Optional.empty(); // The new shard calibrates its senders' clocks again.
     }
     if (tableName.startsWith(WatermarkBroadcaster.TABLE_PREFIX)) {
       return Optional.empty(); // The new shard has broadcast nothing yet.

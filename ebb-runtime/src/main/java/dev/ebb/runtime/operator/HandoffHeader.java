@@ -1,11 +1,17 @@
 package dev.ebb.runtime.operator;
 
+import dev.ebb.api.codec.Decoder;
+import dev.ebb.runtime.eventtime.SendTime;
+import org.jspecify.annotations.Nullable;
+
 /** The number at the start of each handoff. It names a link, and says what follows. */
 public final class HandoffHeader {
   private static final int DEAD_LETTER_FLAG = 1 << 20;
   private static final int ORIGIN_FLAG = 1 << 19;
   private static final int END_OF_ROWS_FLAG = 1 << 18;
-  private static final int FLAGS = DEAD_LETTER_FLAG | ORIGIN_FLAG | END_OF_ROWS_FLAG;
+  private static final int SEND_TIME_FLAG = 1 << 17;
+  private static final int FLAGS =
+      DEAD_LETTER_FLAG | SEND_TIME_FLAG | ORIGIN_FLAG | END_OF_ROWS_FLAG;
 
   private HandoffHeader() {}
 
@@ -20,6 +26,16 @@ public final class HandoffHeader {
 
   static boolean hasOrigin(long header) {
     return (header & ORIGIN_FLAG) != 0;
+  }
+
+  /** Returns the {@code header} of a record that its {@link SendTime} precedes. */
+  static int addSendTime(int header) {
+    return header | SEND_TIME_FLAG;
+  }
+
+  /** Reads the send time that follows {@code header}, or returns null if there is none. */
+  static @Nullable SendTime readSendTime(long header, Decoder handoff) {
+    return (header & SEND_TIME_FLAG) == 0 ? null : SendTime.decode(handoff);
   }
 
   /** Precedes a {@link CopyLoad.EndOfRows}. */

@@ -7,6 +7,7 @@ import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Schema;
 import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.cluster.metadata.Layout;
+import dev.ebb.runtime.eventtime.SendTime;
 import dev.ebb.runtime.graph.Edge;
 import dev.ebb.runtime.graph.Topology;
 import dev.ebb.runtime.keyed.BatchKeys;
@@ -136,7 +137,10 @@ final class HandoffReader implements CallSite {
       Object record;
       Object key;
       try {
-        if (input.readVarLong() != HandoffHeader.ofRecord(linkIndex)) {
+        long header = input.readVarLong();
+        if (header != HandoffHeader.ofRecord(linkIndex)
+            && (header != HandoffHeader.addSendTime(HandoffHeader.ofRecord(linkIndex))
+                || !chain.sendTimes.isSimultaneous(SendTime.decode(input)))) {
           break;
         }
         record = Objects.requireNonNull(codec.decode(input));

@@ -10,7 +10,7 @@ import dev.ebb.runtime.keyed.TaskValue;
 import dev.ebb.runtime.watermark.Watermark;
 import java.util.Collection;
 
-/** Confirms up to which time a partition is complete, for the joins that read it. */
+/** Confirms up to which time a partition is complete, for the joins and deduplications after it. */
 final class InputConfirmation implements PartitionSource {
   static final String TABLE_PREFIX = "input-confirmation/";
 
@@ -18,12 +18,15 @@ final class InputConfirmation implements PartitionSource {
       new VersionedCodec<>("an input's confirmation", 1, SendTimeTracker.State.class);
 
   private final ChainContext chain;
+  private final boolean feedsJoin;
   private final TaskValue<SendTimeTracker.State> state;
   private SendTimeTracker producers;
   private long addedBatchNumber = -1;
 
-  InputConfirmation(ChainContext chain, String tableSuffix) {
+  /** Only a join needs the times that a blocked producer's timestamps hide. */
+  InputConfirmation(ChainContext chain, String tableSuffix, boolean feedsJoin) {
     this.chain = chain;
+    this.feedsJoin = feedsJoin;
     state =
         new TaskValue<>(
             chain.state, TABLE_PREFIX + tableSuffix, CODEC, SendTimeTracker.State.INITIAL);
@@ -56,7 +59,7 @@ final class InputConfirmation implements PartitionSource {
       addedBatchNumber = chain.batchNumber;
       producers.addBatch(batch);
     }
-    long confirmedTimeMs = producers.getSendTimeMs();
+    long confirmedTimeMs = feedsJoin ? producers.getSendTimeMs() : producers.getTimestampMs();
     for (SourceTable.Entry source : chain.listSources()) {
       confirmedTimeMs =
           Math.min(confirmedTimeMs, SourceTable.toConfirmedTimeMs(source.caughtUpTimeMs()));

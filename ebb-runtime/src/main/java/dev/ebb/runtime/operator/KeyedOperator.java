@@ -25,8 +25,8 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a {@link KeyedProcessFunction} on records and timers. */
-sealed class KeyedOperator extends Operator implements KeyedContext<Object, Object>
-    permits EventTimeKeyedOperator {
+sealed class KeyedOperator extends Operator
+    implements KeyedContext<Object, Object>, Stage.SendTimeContext permits EventTimeKeyedOperator {
   /** Checkpoints and migrations wait for a block, so timers catch up only this far in one. */
   private static final int MAX_CATCH_UP_CALLS = 100_000;
 
@@ -264,6 +264,23 @@ sealed class KeyedOperator extends Operator implements KeyedContext<Object, Obje
   @Override
   public <M> BlobState<M> getState(BlobState.Descriptor<M> descriptor) {
     return state.getHandle(descriptor);
+  }
+
+  @Override
+  public Stage.RecordTimes getRecordTimes() {
+    return chain.sendTimes.getTime();
+  }
+
+  @Override
+  public long getConfirmedTimeMs() {
+    // A speculative call has loaded no watermark.
+    return chain.isSpeculative ? chain.timeMs : Objects.requireNonNull(watermark).getExpiryTimeMs();
+  }
+
+  @Override
+  public boolean hasUsedMap(String stateName) {
+    // An earlier release may have left it under another name.
+    return chain.upgrade != null || state.hasTable("map", stateName);
   }
 
   @Override

@@ -109,7 +109,9 @@ final class OrphanedRecords {
         Integer.parseInt(
             Objects.requireNonNull(deadLetter.headers().getFirst().value()).decodeUtf8());
     var decoder = new Decoder(Objects.requireNonNull(deadLetter.value()));
-    int linkIndex = (int) HandoffHeader.getLinkIndex(decoder.readVarLong());
+    long header = decoder.readVarLong();
+    var _ = HandoffHeader.readSendTime(header, decoder); // A replay counts as sent anew.
+    int linkIndex = (int) HandoffHeader.getLinkIndex(header);
     Edge edge =
         topology.graph().listHandoffEdges().stream()
             .filter(each -> topology.getLinkIndex(each) == linkIndex)

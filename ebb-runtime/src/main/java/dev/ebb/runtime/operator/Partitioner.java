@@ -43,6 +43,7 @@ final class Partitioner implements CallSite {
   private @Nullable RecordBatch currentBatch;
   private int currentIndex;
   private long firstCallNumber;
+  private boolean carriesSendTimes;
 
   /** {@code localTarget} is the edge's target in this task, or null if it is in another chain. */
   Partitioner(ChainContext chain, Edge edge, @Nullable Operator localTarget, CRC32C checksum) {
@@ -115,6 +116,7 @@ final class Partitioner implements CallSite {
 
   void beginBlock() {
     firstCallNumber = 0;
+    carriesSendTimes = chain.sendTimes.isCarriedBy(edge);
   }
 
   void route(RecordBatch batch, boolean isLastReader) {
@@ -327,7 +329,13 @@ final class Partitioner implements CallSite {
   }
 
   private void encodeHandoff(@Nullable Object sentKey, Object record, Encoder handoff) {
-    handoff.writeVarLong(sendsOrigins() ? HandoffHeader.addOrigin(header) : header);
+    int fullHeader = sendsOrigins() ? HandoffHeader.addOrigin(header) : header;
+    if (carriesSendTimes) {
+      handoff.writeVarLong(HandoffHeader.addSendTime(fullHeader));
+      chain.sendTimes.getTime().encode(handoff);
+    } else {
+      handoff.writeVarLong(fullHeader);
+    }
     if (sentKey != null) {
       Objects.requireNonNull(keyType).codec().encode(sentKey, handoff);
     }

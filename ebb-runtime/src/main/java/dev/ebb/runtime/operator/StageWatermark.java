@@ -1,9 +1,11 @@
 package dev.ebb.runtime.operator;
 
 import dev.ebb.api.Stage;
+import dev.ebb.api.codec.Codecs;
 import dev.ebb.cluster.control.TaskProgress;
 import dev.ebb.runtime.graph.Edge;
 import dev.ebb.runtime.graph.StageGraph;
+import dev.ebb.runtime.keyed.TaskValue;
 import dev.ebb.runtime.watermark.LinkWatermark;
 import dev.ebb.runtime.watermark.Watermark;
 import dev.ebb.runtime.watermark.WatermarkRange;
@@ -13,12 +15,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.LongUnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The watermark of a stage that uses event time or is a join, or that lies on a path to one. Other
  * stages have none.
  */
 sealed class StageWatermark permits ReplayedStageWatermark {
+  static final String CONFIRMED_TABLE_PREFIX = "has-confirmation/";
+
   final ChainContext chain;
   final Operator operator;
   final List<Edge> outgoingEdges;
@@ -27,6 +32,12 @@ sealed class StageWatermark permits ReplayedStageWatermark {
 
   /** For each of {@link #outgoingEdges}, its link, or -1 if it stays within the task. */
   private final int[] linkIndexes;
+
+  /**
+   * Null unless the stage compares send times. It does not wait for its first confirmation, which
+   * follows a source's whole history, and never comes from an idle task of an earlier revision.
+   */
+  private final @Nullable TaskValue<Boolean> hasConfirmation;
 
   private final LongUnaryOperator windowLag;
   private final List<Integer> readerIndexes;
@@ -47,7 +58,12 @@ sealed class StageWatermark permits ReplayedStageWatermark {
     this.outgoingEdges = outgoingEdges;
     linkIndexes = outgoingEdges.stream().mapToInt(chain.topology::getLinkIndex).toArray();
     windowLag = WindowLag.createFunction(operator.stage, chain.topology.graph(), chain.revision);
-    source = createSource(chain, operator, earlierTimerOperators);
+    hasConfirmation =
+        chain.sendTimes.isReadBy(operator.stage)
+            ? new TaskValue<>(
+                chain.state, CONFIRMED_TABLE_PREFIX + operator.stage.name(), Codecs.BOOLEAN, false)
+            : null;
+    source = createSource(chain, operator, outgoingEdges, earlierTimerOperators);
     readerIndexes =
         source instanceof EventTimeSource
             ? listReaders(operator.stage, chain.topology.graph())
@@ -56,6 +72,13 @@ sealed class StageWatermark permits ReplayedStageWatermark {
 
   final long getTimeMs() {
     return current.timeMs();
+  }
+
+  /** Returns the time through which the stage's entries may expire. */
+  final long getExpiryTimeMs() {
+    return hasConfirmation == null || hasConfirmation.get()
+        ? current.confirmedTimeMs()
+        : chain.timeMs;
   }
 
   TaskProgress.StageWatermark describeProgress(long nowMs) {
@@ -74,10 +97,16 @@ sealed class StageWatermark permits ReplayedStageWatermark {
   /** Reads the stored watermark, which a new executor must have before it makes any call. */
   void loadTime() {
     current = source.loadWatermark();
+    if (hasConfirmation != null) {
+      var _ = hasConfirmation.get();
+    }
   }
 
   void updateTime() {
     current = source.updateWatermark().limitConfirmedTime(chain.timeMs);
+    if (hasConfirmation != null && current.confirmedTimeMs() > 0) {
+      hasConfirmation.set(true);
+    }
   }
 
   /** Returns the watermark for the stage's readers, if the stage holds nothing back. */
@@ -148,12 +177,19 @@ sealed class StageWatermark permits ReplayedStageWatermark {
   }
 
   private static WatermarkSource createSource(
-      ChainContext chain, Operator operator, List<Operator> earlierTimerOperators) {
+      ChainContext chain,
+      Operator operator,
+      List<Edge> outgoingEdges,
+      List<Operator> earlierTimerOperators) {
     if (operator instanceof EventTimeOperator eventTime) {
       return eventTime.createWatermarkSource();
     }
     return operator.stage.isTopic()
-        ? new InputConfirmation(chain, /* tableSuffix= */ "")
+        ? new InputConfirmation(
+            chain,
+            /* tableSuffix= */ "",
+            /* feedsJoin= */ outgoingEdges.stream()
+                .anyMatch(chain.topology.graph()::carriesWatermarks))
         : new WatermarkMerger(chain, operator.stage, earlierTimerOperators);
   }
 

@@ -5,18 +5,17 @@ import dev.ebb.runtime.graph.Edge;
 import dev.ebb.runtime.graph.StageGraph;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** Finds where the watermarks of a pipeline's stages come from. */
 public final class WatermarkPaths {
   private WatermarkPaths() {}
 
-  /** Returns whether a join reads the confirmations of {@code stage}, which tracks event time. */
-  public static boolean leadsToJoin(Stage stage, StageGraph graph) {
+  /** Returns whether one of the {@code readers} follows {@code stage}, which tracks event time. */
+  public static boolean leadsTo(Stage stage, StageGraph graph, Predicate<Stage> readers) {
     return graph.getStages().stream()
-        .anyMatch(
-            each ->
-                each.isJoin()
-                    && graph.getEventTimePaths().getOrigins(each).contains(stage.index()));
+        .filter(readers)
+        .anyMatch(each -> graph.getEventTimePaths().getOrigins(each).contains(stage.index()));
   }
 
   /** Returns the edges whose watermarks {@code stage} merges. */

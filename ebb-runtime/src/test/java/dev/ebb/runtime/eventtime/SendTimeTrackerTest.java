@@ -126,6 +126,18 @@ class SendTimeTrackerTest {
   }
 
   @Test
+  void followsTheTimestampsOfProducerThatBlocksOnItsFullBuffer() {
+    sendContinuouslyStampedBatches(5000);
+    delayAnswer(PRODUCER_ID, 3000);
+    for (int count = 0; count < 60; count++) {
+      delayAnswer(PRODUCER_ID, 1000);
+      sendBatch(PRODUCER_ID, nowMs - 3000, 1000);
+    }
+
+    assertThat(getTimestampMs()).isBetween(nowMs - 5000, nowMs - 3000);
+  }
+
+  @Test
   void becomesCurrentWithProducerThatWasNeverBlocked() {
     sendContinuouslyStampedBatches(30_000);
     applyStall(PAUSE, 60_000);
@@ -292,6 +304,10 @@ class SendTimeTrackerTest {
 
   private long getSendTimeMs() {
     return new SendTimeTracker(CODEC.fromByteArray(stored), nowMs).getSendTimeMs();
+  }
+
+  private long getTimestampMs() {
+    return new SendTimeTracker(CODEC.fromByteArray(stored), nowMs).getTimestampMs();
   }
 
   private void runBlock(Consumer<SendTimeTracker> action) {

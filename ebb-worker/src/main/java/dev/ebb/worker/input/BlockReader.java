@@ -115,6 +115,9 @@ public final class BlockReader {
         offerNextMessage(executor);
         count++;
       } else if (handoffs.getRemaining() > 0) {
+        if (count > 0 && !executor.canExtendBatch(handoffs)) {
+          break;
+        }
         count += executor.offerHandoffs(handoffs, sliceVersion, maxCount - count);
       } else if (nextInputIndex < block.inputs().size()) {
         Input input = block.inputs().get(nextInputIndex++);
@@ -141,7 +144,8 @@ public final class BlockReader {
 
   /** A sender's records share no batch with others, so their event times count for that sender. */
   private int offerSenderRecords(BatchSender current, ChainExecutor executor, int maxCount) {
-    int count = Math.min(maxCount, messageCount - nextMessageIndex);
+    int endIndex = nextMessageIndex + Math.min(maxCount, messageCount - nextMessageIndex);
+    int count = executor.countSimultaneous(current, messages.subList(nextMessageIndex, endIndex));
     // The watermark advances after each part, and must not pass the send times of the next.
     boolean isPart =
         count > 0

@@ -54,10 +54,14 @@ final class SingleTask implements ChainOutput {
   }
 
   static Input createBatch(long producerId, int baseSequence, String... words) {
-    List<Message> messages = Arrays.stream(words).map(Format.TEXT::toMessage).toList();
+    return createBatch(
+        producerId, baseSequence, Arrays.stream(words).map(Format.TEXT::toMessage).toList());
+  }
+
+  static Input createBatch(long producerId, int baseSequence, List<Message> messages) {
     Bytes payload = Bytes.wrap(BATCH_CODEC.toByteArray(messages));
     return new Input.Produced(
-        new ProducerBatch(producerId, 0, baseSequence, words.length, 0, payload), 0);
+        new ProducerBatch(producerId, 0, baseSequence, messages.size(), 0, payload), 0);
   }
 
   static String getHeader(Message deadLetter, String name) {
