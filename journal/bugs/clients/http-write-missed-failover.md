@@ -7,6 +7,7 @@ The campaign's client also chose a random node for each attempt. No server can h
 
 **Fix.** A write with a producer id follows a new owner at once, and is answered with 503 after 1.7 s without progress. A retry keeps the known layout as a fallback, and fetching a layout takes at most 2 s.
 The campaign's client now does what the manual advises: it repeats a 503 once at the same node, and otherwise changes the node.
+A review confined that to the single faults. Elsewhere it had removed two cases from the checks of duplicates: a retry at the same node after a timeout, and one at another node after the first 503.
 
 | Highest delay, one run each | Paused leader | Isolated leader | One-way cut |
 |---|---|---|---|

@@ -8,15 +8,15 @@ import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
- * Sends each request to the HTTP port of a random node. After a failure it chooses as the manual
- * advises: the same node once more if that has answered, and else another. Only one thread may use
- * it.
+ * Sends each attempt to the HTTP port of a random node, since a request may be repeated at any. Only
+ * one thread may use it.
  */
 final class HttpApi {
   private static final Duration TIMEOUT = Duration.ofMillis(ClientConfig.REQUEST_TIMEOUT_MS);
@@ -26,11 +26,17 @@ final class HttpApi {
   private final List<URI> urls;
   private final @Nullable String token;
   private final RandomGenerator random;
+  private final BooleanSupplier isMinimizingDelay;
   private int urlIndex;
   private boolean hasBeenRefused;
 
-  HttpApi(Endpoint endpoint, RandomGenerator random) {
+  /**
+   * @param isMinimizingDelay whether to choose after a failure as the manual advises: the same node
+   *     once more if that has answered, and else another
+   */
+  HttpApi(Endpoint endpoint, RandomGenerator random, BooleanSupplier isMinimizingDelay) {
     this.random = random;
+    this.isMinimizingDelay = isMinimizingDelay;
     urls = endpoint.httpUrls();
     urlIndex = random.nextInt(urls.size());
     token = endpoint.readToken();
@@ -39,6 +45,9 @@ final class HttpApi {
   /** Returns the response's body, or nothing if the request should be repeated. */
   Optional<JsonNode> sendRequest(String path, HttpRequest.Builder request)
       throws InterruptedException {
+    if (!isMinimizingDelay.getAsBoolean()) {
+      urlIndex = random.nextInt(urls.size());
+    }
     request.uri(urls.get(urlIndex).resolve(path)).timeout(TIMEOUT);
     if (token != null) {
       request.setHeader("Authorization", "Bearer " + token);

@@ -25,11 +25,11 @@ final class HttpProducer {
   private final RandomGenerator random;
   private final KeyRange keys;
 
-  HttpProducer(Endpoint endpoint, History history, Progress progress, RandomGenerator random) {
+  HttpProducer(Endpoint endpoint, History history, Progress progress, RandomGenerator random, BooleanSupplier isMinimizingDelay) {
     this.history = history;
     this.progress = progress;
     this.random = random;
-    api = new HttpApi(endpoint, random);
+    api = new HttpApi(endpoint, random, isMinimizingDelay);
     keys = new KeyRange(KeyRange.RANGE_COUNT - 1, random);
   }
 

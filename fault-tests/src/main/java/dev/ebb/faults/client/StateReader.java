@@ -20,7 +20,7 @@ final class StateReader {
   StateReader(Endpoint endpoint, History history, RandomGenerator random) {
     this.history = history;
     this.random = random;
-    api = new HttpApi(endpoint, random);
+    api = new HttpApi(endpoint, random, /* isMinimizingDelay= */ () -> false);
   }
 
   void readRandomKey() throws InterruptedException {

@@ -33,6 +33,7 @@ public final class Workload {
   private volatile boolean areProducersStopped;
   private volatile boolean areConsumersStopped;
   private volatile boolean areConsumersPaused;
+  private volatile boolean isMinimizingDelay;
   private volatile Entry.@Nullable Position lastPosition;
 
   /** Starts the clients, on a cluster that has processed no events yet. */
@@ -51,7 +52,7 @@ public final class Workload {
       producers.add(new EventProducer(endpoint, mode, history, progress, random.split()));
     }
     if (!endpoint.httpUrls().isEmpty()) {
-      var producer = new HttpProducer(endpoint, history, progress, random.split());
+      var producer = new HttpProducer(endpoint, history, progress, random.split(), () -> isMinimizingDelay);
       var reader = new StateReader(endpoint, history, random.split());
       producerThreads.add(
           history.startThread(() -> producer.sendEvents(() -> areProducersStopped)));
@@ -76,6 +77,11 @@ public final class Workload {
     }
     Set<EventId> awaited = progress.findAwaitedEvents();
     return Polling.waitUntil(timeout, () -> awaited.stream().noneMatch(progress::isAwaited));
+  }
+
+  /** Sets whether the HTTP producer avoids a failed node, or sends each attempt to a random one. */
+  public void setMinimizingDelay(boolean isMinimizingDelay) {
+    this.isMinimizingDelay = isMinimizingDelay;
   }
 
   /** Lets no consumer poll for {@code duration}. */

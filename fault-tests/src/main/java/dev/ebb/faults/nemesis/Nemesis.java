@@ -103,6 +103,7 @@ public final class Nemesis {
       throws InterruptedException, TimeoutException {
     var injector = new FaultInjector(cluster, history, random);
     cluster.getAdmin().requestWorkerCount(cluster.getSize().maxWorkerCount());
+    workload.setMinimizingDelay(true);
     for (FaultKind kind : kinds) {
       if (!kind.allowsFailover() || kind.needsMigration()) {
         continue;
@@ -116,6 +117,7 @@ public final class Nemesis {
             new Entry.Window(startMs, System.currentTimeMillis(), Entry.Condition.SINGLE_FAULT));
       }
     }
+    workload.setMinimizingDelay(false);
   }
 
   /** Measures latency at steady load, and then while the worker count rises and falls. */
