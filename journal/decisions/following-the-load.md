@@ -54,7 +54,7 @@ Tests that demand no late window of one seed change their result with almost any
 ## What stands in the way
 
 - **3.3 core-hours.** With a fixed load of 0.2 to 0.3 and a mean load of 0.55, about half of a worker's work is fixed. Only cheaper workers and events, or quieter machines, change that.
-- **At most 15% above the search** holds in the synthetic cluster at half the noise, after up to five minutes for five workers. On noisy machines the target follows the worst seconds, and a search of 60 s does not.
+- **At most 15% above the search** holds in the synthetic cluster at half the noise, after 142 s for five workers. On noisy machines the target follows the worst seconds, and a search of 60 s does not.
 - **The latency rule reacts weakly.** In a local run with a p99 of 250 to 390 ms it stayed at 0.66 to 0.75. A direct feedback from late windows is not tried.
 - A bulk load that saturates the workers still gets more of them, up to the maximum, as a backlog.
 - A stall of a producer that lasts over 3 s, and saturates no worker, still passes for a fall and then a rise.

@@ -49,5 +49,5 @@ A bulk load on 12 workers went from 65 moves to none.
 - Only a third of a synthetic day's moves go to an existing standby, since a new worker has none until its tasks are planned.
 - A large scale-in goes in halves, and does not know which workers the next step releases, so some tasks move twice.
 - An overload at the maximum count, with all chains in use, still made 275 moves in two minutes on 200 synthetic workers. That was before targets needed measured room.
-- With links that alone saturate an even spread, 36 synthetic workers are on time after about 300 s instead of 130 s, since each correction of the structure waits for its gain.
+- With links that alone saturate an even spread, 36 synthetic workers were on time after about 300 s instead of 130 s, since each correction of the structure waits for its gain. [They now take 120 s](the-day-on-time.md#tests-that-became-less-strict), with one late window afterwards.
 - A new JVM can get a chain that all outputs pass. Giving it source tasks, and that chain a warm worker, would take more moves, and was not tried.

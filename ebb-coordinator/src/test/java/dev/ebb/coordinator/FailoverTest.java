@@ -138,18 +138,23 @@ class FailoverTest {
   }
 
   @Test
+  void restartedProcessesRunAllTasksWithoutAnAbsentWorker() {
+    List<TaskId> tasks = listTasks(4);
+    IntStream.range(0, 6).forEach(cluster::killProcess);
+
+    restartWithoutLastWorker();
+
+    assertThat(countTasks(3) + countTasks(4)).isEqualTo(TestCluster.TASK_COUNT);
+    assertThat(listTasks(4)).containsAll(tasks);
+  }
+
+  @Test
   void restartedClusterWaitsOnlyWhileWorkersKeepJoining() {
     List<TaskId> tasks = listTasks(4);
     IntStream.range(0, 6).forEach(cluster::stopNode);
-    IntStream.range(0, 3).forEach(cluster::startNode);
-    cluster.runForMillis(8000);
-    cluster.startNode(3);
-    cluster.runForMillis(4000);
-    cluster.startNode(4);
-    cluster.runForMillis(4000);
-    assertThat(cluster.getStatus().waits()).contains("2 of 3 workers have joined");
 
-    cluster.runForMillis(4000);
+    restartWithoutLastWorker();
+
     assertThat(cluster.getStatus().waits())
         .noneMatch(reason -> reason.contains("workers have joined"))
         .anyMatch(reason -> reason.contains("node-5 does not respond"));
@@ -159,6 +164,17 @@ class FailoverTest {
     cluster.runForMillis(1000);
     assertThat(countTasks(3) + countTasks(4) + countTasks(5)).isEqualTo(TestCluster.TASK_COUNT);
     assertThat(listTasks(4)).containsAll(tasks);
+  }
+
+  private void restartWithoutLastWorker() {
+    IntStream.range(0, 3).forEach(cluster::startNode);
+    cluster.runForMillis(8000);
+    cluster.startNode(3);
+    cluster.runForMillis(4000);
+    cluster.startNode(4);
+    cluster.runForMillis(4000);
+    assertThat(cluster.getStatus().waits()).contains("2 of 3 workers have joined");
+    cluster.runForMillis(4000);
   }
 
   @Test

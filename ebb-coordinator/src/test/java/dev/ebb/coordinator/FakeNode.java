@@ -65,7 +65,8 @@ final class FakeNode implements ControlPlane.Listener {
     this.loop = machine.getLoop();
     this.incarnation = new Incarnation(id, loop.getRandom().nextLong());
     Network network = machine.getNetwork();
-    var replica = new LogReplica(loop, network, machine.getDisk("log"), incarnation);
+    var replica =
+        new LogReplica(loop, network, machine.getDisk("log"), machine.getMemory(), incarnation);
     var descriptor = Fixtures.createDescriptor(incarnation, network.getAddress(), isCoordinator);
     var coordinators = new CoordinatorList(cluster.listAddresses());
     coordinators.setWitness(new PositionWitness(machine.getMemory(), "position"));

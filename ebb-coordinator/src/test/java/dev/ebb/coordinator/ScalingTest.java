@@ -62,7 +62,8 @@ class ScalingTest {
     cluster.scale(4);
     cluster.waitForWorkers(4);
     cluster.waitForStatus(90, each -> each.migrations().completed() == 18);
-    assertThat(source.maxOutgoingCount).isBetween(2, 16);
+    // Each of the three targets admits four small moves.
+    assertThat(source.maxOutgoingCount).isEqualTo(3 * 4);
 
     cluster.scale(2);
     ClusterStatus status = cluster.waitForWorkers(2);

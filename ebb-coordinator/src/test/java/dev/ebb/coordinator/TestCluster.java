@@ -124,6 +124,11 @@ final class TestCluster {
     nodes.remove(id);
   }
 
+  void killProcess(int id) {
+    getMachine(id).kill();
+    nodes.remove(id);
+  }
+
   void restartNode(int id) {
     stopNode(id);
     startNode(id);

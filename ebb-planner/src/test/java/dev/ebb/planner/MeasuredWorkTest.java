@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The worker count where the admitted rate does not show the work. */
 class MeasuredWorkTest {
@@ -91,8 +92,21 @@ class MeasuredWorkTest {
 
   @Test
   void measuresTheRateDespiteWrongTimestamps() {
+    assertMeasuresRateDespiteWrongTimestamps(1_680);
+  }
+
+  /** This rate gets fewer workers, of which one stays saturated. Correct timestamps fail too. */
+  @Test
+  @ExpectedToFail(
+      value = "the rate varies while a saturated worker admits batches every few seconds",
+      withExceptions = AssertionError.class)
+  void measuresTheRateWhileOneWorkerAdmitsLargeBatches() {
+    assertMeasuresRateDespiteWrongTimestamps(1_560);
+  }
+
+  private void assertMeasuresRateDespiteWrongTimestamps(double rate) {
     var random = new Random(1);
-    cluster.setLoad(0, 1_680, 1e-3);
+    cluster.setLoad(0, rate, 1e-3);
     cluster
         .listShards(0)
         .forEach(shard -> shard.toTimestampMs = timeMs -> timeMs + random.nextInt(3_600_000));
@@ -101,7 +115,7 @@ class MeasuredWorkTest {
     assertThat(cluster.runSeconds(60))
         .allSatisfy(
             plan ->
-                assertThat(plan.explanation().inputRate()).isCloseTo(1_680, withinPercentage(5)));
+                assertThat(plan.explanation().inputRate()).isCloseTo(rate, withinPercentage(5)));
   }
 
   @ParameterizedTest

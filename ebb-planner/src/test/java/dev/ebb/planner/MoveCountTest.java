@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** How many tasks the planner moves, and where, on machines as noisy as shared VMs. */
 class MoveCountTest {
@@ -66,10 +67,22 @@ class MoveCountTest {
 
   @Test
   void movesOnlyTheTasksOfAReleasedWorkerAndMostToTheirStandbys() {
-    var cluster = createFixedCluster(12, 700_000);
+    assertMovesOnlyTasksOfReleasedWorker(700_000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the worker that took the released tasks passes one on, 58 s later",
+      withExceptions = AssertionError.class)
+  void movesOnlyTheTasksOfAReleasedWorkerAtAHigherLoad() {
+    assertMovesOnlyTasksOfReleasedWorker(900_000);
+  }
+
+  private static void assertMovesOnlyTasksOfReleasedWorker(double rate) {
+    var cluster = createFixedCluster(12, rate);
     cluster.policy = createPolicy(11, 11);
 
-    List<Run.Move> moves = cluster.runAtRate(60, 700_000).listMoves();
+    List<Run.Move> moves = cluster.runAtRate(60, rate).listMoves();
 
     assertThat(moves).map(Run.Move::source).doesNotContainAnyElementsOf(cluster.workers.keySet());
     assertThat(moves).filteredOn(Run.Move::hadStandby).hasSizeGreaterThan(moves.size() / 2);

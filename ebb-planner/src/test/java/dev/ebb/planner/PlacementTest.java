@@ -18,6 +18,7 @@ import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
@@ -59,9 +60,7 @@ class PlacementTest {
 
     Run run = cluster.runAtRate(600, 1_000_000);
 
-    assertThat(run.listMoves())
-        .filteredOn(Run.Move::isOptional)
-        .hasSizeLessThanOrEqualTo(maxMoveCount);
+    assertThat(run.countMoves()).isLessThanOrEqualTo(maxMoveCount);
     assertThat(run.steps())
         .map(Run.Step::workerCount)
         .isSortedAccordingTo(Comparator.reverseOrder());
@@ -92,6 +91,19 @@ class PlacementTest {
   @Test
   void learnsTheCostOfLinks() {
     assertThat(fitMessageNanos(450_000)).isGreaterThan(1.5 * fitMessageNanos(110_000));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "true, true"})
+  void missesTheLimitWithCostlyLinksOnlyIfTheModelOmitsThem(
+      boolean countsOnlyExecution, boolean isLate) {
+    var cluster = createEvenCluster(970_000);
+    cluster.replaceLeader(
+        countsOnlyExecution ? EnumSet.complementOf(EnumSet.of(CostTerm.EXECUTION)) : Set.of());
+
+    Run run = cluster.runAtRate(180, 207_000);
+
+    assertThat(run.skipSeconds(120).countLateWindows() > 0).isEqualTo(isLate);
   }
 
   @Test
@@ -229,15 +241,16 @@ class PlacementTest {
   }
 
   /** The stall's targets are saturated in turn, as by the backlog and cold state of a task. */
-  @Test
-  void passesNoSaturationOnFromTheTargetsOfMoves() {
+  @ParameterizedTest
+  @ValueSource(ints = {6, 9})
+  void passesNoSaturationOnFromTheTargetsOfMoves(int stallSeconds) {
     var cluster = createSteadyCluster(HEAVY, 8, 55_000);
     int taskCount = cluster.getWorker(3).listTasks().size();
-    var busyUntilSecond = new HashMap<>(Map.of(new NodeId(3), 9));
+    var busyUntilSecond = new HashMap<>(Map.of(new NodeId(3), stallSeconds));
     int moveCount = 0;
     int minTaskCount = taskCount;
 
-    for (int second = 0; second < 18; second++) {
+    for (int second = 0; second < stallSeconds + 9; second++) {
       int now = second;
       cluster.workers.forEach(
           (node, worker) ->

@@ -38,8 +38,16 @@ class ScaleInTest {
   }
 
   @Test
-  void reachesTheBestCountOfASmallClusterWithinFiveMinutes() {
-    assertNearBestCount(45_000, 300);
+  @ExpectedToFail(
+      value = "the sixth worker leaves after 142 s",
+      withExceptions = AssertionError.class)
+  void reachesTheBestCountOfASmallClusterWithinTwoMinutes() {
+    assertNearBestCount(45_000, 120);
+  }
+
+  @Test
+  void reachesTheBestCountOfASmallClusterWithin150Seconds() {
+    assertNearBestCount(45_000, 150);
   }
 
   /** The model cannot predict that the hosts steal time from five or fewer workers. */
@@ -67,6 +75,18 @@ class ScaleInTest {
 
   @Test
   void scalesInAgainOnceTheWorkersHaveKeptUpWithMoreWork() {
+    assertScalesInAgainAfterRamp(50);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the release begins only 81 s after the rate has fallen",
+      withExceptions = AssertionError.class)
+  void scalesInAgainAfterASlowerRamp() {
+    assertScalesInAgainAfterRamp(100);
+  }
+
+  private static void assertScalesInAgainAfterRamp(int rampSeconds) {
     var cluster = createFixedCluster(11, 25_000);
     cluster.policy = createPolicy(3, 11);
     for (int second = 0; second < 60; second++) {
@@ -77,7 +97,8 @@ class ScaleInTest {
     int restoredCount = cluster.getPlan().workerCount();
     cluster.workers.values().forEach(worker -> worker.foreignLoad = 0);
 
-    cluster.runProfile(120, second -> 25_000 + 600 * Math.min(second, 50));
+    cluster.runProfile(
+        120, second -> 25_000 + 30_000.0 * Math.min(second, rampSeconds) / rampSeconds);
 
     assertThat(restoredCount).isGreaterThan(5);
     assertThat(cluster.runAtRate(90, 25_000).getFinalWorkerCount()).isLessThan(restoredCount);

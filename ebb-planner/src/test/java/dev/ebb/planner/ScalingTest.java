@@ -15,7 +15,6 @@ import dev.ebb.planner.synthetic.Workload;
 import java.util.ArrayList;
 import java.util.IntSummaryStatistics;
 import java.util.Set;
-import java.util.function.IntToDoubleFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -39,8 +38,9 @@ class ScalingTest {
   void runsTheDayWithinItsBudgetAndTheLatencyLimitOnSharedVms() {
     Run run = runDay(Platform.LOW_OVERHEAD);
 
-    assertThat(run.sumCoreHours()).isLessThan(3.7);
-    assertThat(run.countLateWindows()).isLessThanOrEqualTo(1);
+    // The reserve and the lower target load add 0.2 core-hours to the 3.4 of quiet machines.
+    assertThat(run.sumCoreHours()).isLessThan(3.6);
+    assertThat(run.countLateWindows()).isZero();
     assertThat(run.getFinalWorkerCount()).isEqualTo(4);
   }
 
@@ -85,7 +85,7 @@ class ScalingTest {
       Run run = runDoubling(seed);
       lateSeconds.accept(
           (int) run.steps().stream().filter(step -> step.lateFraction() > 0.1).count());
-      assertThat(run.skipSeconds(SyntheticCluster.PROVISIONING_SECONDS + 35).countLateWindows())
+      assertThat(run.skipSeconds(SyntheticCluster.PROVISIONING_SECONDS + 30).countLateWindows())
           .isZero();
       assertThat(run.getFinalWorkerCount()).isBetween(9, 13);
     }
@@ -93,6 +93,16 @@ class ScalingTest {
     // The new workers warm up for 8 s of this time. One seed's differs from the next by 5 s.
     assertThat(lateSeconds.getAverage())
         .isLessThanOrEqualTo(SyntheticCluster.PROVISIONING_SECONDS + 25);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the last late second is 28 s after the provisioning delay",
+      withExceptions = AssertionError.class)
+  void recoversFromADoubledRateWithin25SecondsOfTheProvisioningDelay() {
+    Run run = runDoubling(1).skipSeconds(SyntheticCluster.PROVISIONING_SECONDS + 25);
+
+    assertThat(run.countLateWindows()).isZero();
   }
 
   @Test
@@ -107,46 +117,53 @@ class ScalingTest {
     }
   }
 
-  @Test
-  void recoversWhenExecutionBecomesThreeTimesAsCostly() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 60})
+  void recoversWhenExecutionBecomesThreeTimesAsCostly(int steadySeconds) {
     var cluster = createSettledCluster(HEAVY, 4, 30_000);
-    cluster.runAtRate(60, 30_000);
+    cluster.runAtRate(steadySeconds, 30_000);
     cluster.workload = Workload.createFleet(72, 180_000, 1L << 30);
 
     Run run = cluster.runAtRate(180, 30_000);
 
-    assertThat(run.skipSeconds(40).countLateWindows()).isZero();
+    assertThat(run.skipSeconds(35).countLateWindows()).isZero();
     assertThat(run.getFinalWorkerCount()).isBetween(9, 13);
   }
 
   @Test
   void forgetsTheCostsOfABulkLoad() {
-    var cluster = createSettledCluster(HEAVY, 12, 100_000);
-    cluster.workload = Workload.createFleet(72, 1_600, 1L << 30);
-
-    cluster.runAtRate(60, 100_000);
+    SyntheticCluster cluster = runMinuteAfterBulkLoad();
 
     assertThat(cluster.getPlan().workerCount()).isEqualTo(3);
+    assertThat(cluster.runAtRate(5, 100_000).getFinalWorkerCount()).isEqualTo(3);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the last surplus worker drains until second 61",
+      withExceptions = AssertionError.class)
+  void releasesTheWorkersOfABulkLoadWithinAMinute() {
+    assertThat(runMinuteAfterBulkLoad().workers).hasSize(3);
   }
 
   @Test
   void newLeaderScalesAheadOfAStepThatEarlierPeriodsHad() {
-    var cluster =
-        new SyntheticCluster(
-            Workload.createFleet(72, 1_600, 1L << 30), Platform.LOW_OVERHEAD, 8, 8, 1);
-    IntToDoubleFunction rate = second -> second % 200 < 120 ? 250_000 : 900_000;
-    cluster.runProfile(400, rate);
-    cluster.policy = createPolicy(3, 8);
-    cluster.replaceLeader();
-
-    cluster.runProfile(75, rate);
+    SyntheticCluster cluster = runUntilBetweenPeaks();
     int lowCount = cluster.getPlan().workerCount();
-    Run run = cluster.runProfile(125, second -> rate.applyAsDouble(75 + second));
+    Run run = cluster.runProfile(125, second -> getPeriodicRate(75 + second));
 
     assertThat(cluster.getPlan().explanation().patternPeriodSeconds()).isCloseTo(200, within(10.0));
     assertThat(lowCount).isLessThanOrEqualTo(4);
     assertThat(run.steps().get(40).workerCount()).isGreaterThanOrEqualTo(6);
     assertThat(run.skipSeconds(45).steps()).noneMatch(Run.Step::isThrottled);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the scale-in ends after its first step, from eight workers to four",
+      withExceptions = AssertionError.class)
+  void newLeaderReachesTheMinimumBetweenTwoPeaks() {
+    assertThat(runUntilBetweenPeaks().getPlan().workerCount()).isEqualTo(3);
   }
 
   @Test
@@ -258,6 +275,29 @@ class ScalingTest {
   void givesTheSamePlansForTheSameReports() {
     assertThat(createSettledCluster(LIGHT, 4, 1_000_000).getPlan())
         .isEqualTo(createSettledCluster(LIGHT, 4, 1_000_000).getPlan());
+  }
+
+  private static SyntheticCluster runMinuteAfterBulkLoad() {
+    var cluster = createSettledCluster(HEAVY, 12, 100_000);
+    cluster.workload = Workload.createFleet(72, 1_600, 1L << 30);
+    cluster.runAtRate(60, 100_000);
+    return cluster;
+  }
+
+  /** Runs two periods on eight workers, and 75 s of the third with a new leader that may scale. */
+  private static SyntheticCluster runUntilBetweenPeaks() {
+    var cluster =
+        new SyntheticCluster(
+            Workload.createFleet(72, 1_600, 1L << 30), Platform.LOW_OVERHEAD, 8, 8, 1);
+    cluster.runProfile(400, ScalingTest::getPeriodicRate);
+    cluster.policy = createPolicy(3, 8);
+    cluster.replaceLeader();
+    cluster.runProfile(75, ScalingTest::getPeriodicRate);
+    return cluster;
+  }
+
+  private static double getPeriodicRate(int second) {
+    return second % 200 < 120 ? 250_000 : 900_000;
   }
 
   private static Run runDoubling(int seed) {

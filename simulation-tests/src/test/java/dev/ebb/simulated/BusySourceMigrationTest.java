@@ -36,8 +36,7 @@ class BusySourceMigrationTest {
             .map(this::countMigrationsOffOverloadedWorker)
             .summaryStatistics();
 
-    assertThat(migrationCounts.getMin()).isGreaterThanOrEqualTo(SHARD_COUNT / 3);
-    assertThat(Math.round(migrationCounts.getAverage())).isGreaterThanOrEqualTo(SHARD_COUNT / 2);
+    assertThat(migrationCounts.getMin()).isGreaterThanOrEqualTo(SHARD_COUNT / 2);
   }
 
   /** Each block takes 3 s of CPU time, and so 36 s in turns with all others. */

@@ -41,6 +41,9 @@ class DiagnosisTest {
 
       assertThat(diagnosis)
           .containsPattern("(state_read|untraced) on " + owner.getId() + ", cause cold_state;");
+      if (seed == 1) {
+        assertThat(diagnosis).contains("state_read on " + owner.getId() + ", cause cold_state;");
+      }
       tracedCount += diagnosis.contains("state_read on ") ? 1 : 0;
     }
     assertThat(tracedCount).isGreaterThanOrEqualTo(5);

@@ -5,6 +5,7 @@ import dev.ebb.simulation.Fuzzer;
 import dev.ebb.simulation.Simulation;
 import java.time.Duration;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -28,5 +29,11 @@ class FailingRecordTest {
     var simulation = new Simulation(seed);
     new FailingRecordScenario(simulation, ClusterConfig.draw(simulation.getRandom()))
         .runAndVerify(Duration.ofSeconds(45));
+  }
+
+  /** This seed once had slow calls after a stalled read, which together exceeded the timeout. */
+  @Test
+  void timesEachSpeculativeCallSeparately() {
+    Scenario.runRandomScenario(new Simulation(7_310_005));
   }
 }

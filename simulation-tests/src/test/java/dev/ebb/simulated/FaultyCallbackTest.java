@@ -1,5 +1,6 @@
 package dev.ebb.simulated;
 
+import static dev.ebb.worker.WorkerEnvironment.MAX_CHECKPOINT_INTERVAL;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -152,8 +153,7 @@ class FaultyCallbackTest {
     var cluster =
         new SimulatedCluster(
             simulation,
-            new ClusterConfig(1, false, 3, 4, true, 1 << 20)
-                .withCheckpointInterval(Duration.ofSeconds(10)),
+            new ClusterConfig(1, false, 3, 4, true, 1 << 20),
             createPipeline(injection));
     var client = new NumberClient(cluster);
     FAULTY_NUMBERS.forEach(client::retryUntilAcknowledged);
@@ -168,7 +168,7 @@ class FaultyCallbackTest {
     workers.forEach(SimulatedNode::start);
     simulation.runFor(Duration.ofSeconds(15));
     Map<Incarnation, Long> earlierEndIndexes = readLogEndIndexes(cluster);
-    simulation.runFor(Duration.ofSeconds(20));
+    simulation.runFor(MAX_CHECKPOINT_INTERVAL.plusSeconds(10));
     client.stopProducing();
     simulation.runFor(Duration.ofSeconds(7));
 

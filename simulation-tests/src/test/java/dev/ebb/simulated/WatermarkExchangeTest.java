@@ -30,6 +30,7 @@ class WatermarkExchangeTest {
   private Simulation simulation;
   private SimulatedCluster cluster;
   private NumberClient client;
+  private boolean hasEarlierKey;
   private boolean failsOnNextRecord;
   private long failingTimeMs;
 
@@ -79,19 +80,18 @@ class WatermarkExchangeTest {
     assertThat(cluster.findStatus().orElseThrow().deadLetters()).isZero();
   }
 
-  @Test
-  void closesWindowsOfOtherTasksWhileOneIsStopped() {
+  @ParameterizedTest(name = "after another key: {0}")
+  @ValueSource(booleans = {false, true})
+  void closesWindowsOfOtherTasksWhileOneIsStopped(boolean hasEarlierKey) {
+    this.hasEarlierKey = hasEarlierKey;
     startCluster(6, /* dropsRecords= */ false);
 
     failsOnNextRecord = true;
-    // Later batches would stay unanswered, and their producers would hold all windows back.
-    simulation.runFor(Duration.ofMillis(2800));
-    client.stopProducing();
     cluster.waitForStatus("a task stops", status -> status.waits().toString().contains("stopped"));
-    assertThat(client.listReceived("starts", failingTimeMs)).isEmpty();
+    long laterTimeMs = cluster.getLoop().getWallTimeMs() + 5000;
 
     cluster.waitUntil(
-        "a later window closes", () -> !client.listReceived("starts", failingTimeMs).isEmpty());
+        "a later window closes", () -> !client.listReceived("starts", laterTimeMs).isEmpty());
     assertThat(cluster.findStatus().orElseThrow().isReady()).isFalse();
   }
 
@@ -115,17 +115,20 @@ class WatermarkExchangeTest {
 
   private void startCluster(int shardCount, boolean dropsRecords) {
     var pipeline = new Pipeline();
-    pipeline
-        .readFrom("numbers")
-        .flatMap(
-            "stamp",
-            (Message _, Context<Long> context) -> context.emit(context.getTimeMs()),
-            Codecs.LONG)
-        .trackEventTime("time", timeMs -> timeMs, Duration.ofMillis(500), Duration.ofSeconds(5))
-        .filter("select", _ -> !dropsRecords)
-        // Producers wait for the tasks of the first key, and windows wait for blocked producers.
-        .keyBy(timeMs -> -timeMs, KeyType.LONG)
-        .filter("pass", _ -> true)
+    var selected =
+        pipeline
+            .readFrom("numbers")
+            .flatMap(
+                "stamp",
+                (Message _, Context<Long> context) -> context.emit(context.getTimeMs()),
+                Codecs.LONG)
+            .trackEventTime("time", timeMs -> timeMs, Duration.ofMillis(500), Duration.ofSeconds(5))
+            .filter("select", _ -> !dropsRecords);
+    var upstream =
+        hasEarlierKey
+            ? selected.keyBy(timeMs -> -timeMs, KeyType.LONG).filter("pass", _ -> true)
+            : selected.startNewChain();
+    upstream
         .keyBy(timeMs -> timeMs, KeyType.LONG)
         .map("check", this::failOnOneRecord, Codecs.LONG)
         .window(Windows.tumbling(Duration.ofSeconds(1)), timeMs -> timeMs)

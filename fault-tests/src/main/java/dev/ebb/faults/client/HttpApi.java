@@ -15,8 +15,8 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
- * Sends each attempt to the HTTP port of a random node, since a request may be repeated at any. Only
- * one thread may use it.
+ * Sends each attempt to the HTTP port of a random node, since a request may be repeated at any.
+ * Only one thread may use it.
  */
 final class HttpApi {
   private static final Duration TIMEOUT = Duration.ofMillis(ClientConfig.REQUEST_TIMEOUT_MS);

@@ -25,7 +25,12 @@ final class HttpProducer {
   private final RandomGenerator random;
   private final KeyRange keys;
 
-  HttpProducer(Endpoint endpoint, History history, Progress progress, RandomGenerator random, BooleanSupplier isMinimizingDelay) {
+  HttpProducer(
+      Endpoint endpoint,
+      History history,
+      Progress progress,
+      RandomGenerator random,
+      BooleanSupplier isMinimizingDelay) {
     this.history = history;
     this.progress = progress;
     this.random = random;

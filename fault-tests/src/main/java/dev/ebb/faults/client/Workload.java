@@ -52,7 +52,8 @@ public final class Workload {
       producers.add(new EventProducer(endpoint, mode, history, progress, random.split()));
     }
     if (!endpoint.httpUrls().isEmpty()) {
-      var producer = new HttpProducer(endpoint, history, progress, random.split(), () -> isMinimizingDelay);
+      var producer =
+          new HttpProducer(endpoint, history, progress, random.split(), () -> isMinimizingDelay);
       var reader = new StateReader(endpoint, history, random.split());
       producerThreads.add(
           history.startThread(() -> producer.sendEvents(() -> areProducersStopped)));

@@ -112,22 +112,6 @@ public record ClusterConfig(
         checkpointInterval);
   }
 
-  public ClusterConfig withCheckpointInterval(Duration interval) {
-    return new ClusterConfig(
-        coordinatorCount,
-        areCoordinatorsWorkers,
-        workerCount,
-        shardCount,
-        isChainingEnabled,
-        cacheBytes,
-        minWorkerCount,
-        zoneCount,
-        relayThresholdScale,
-        partitionCount,
-        keepsStandbys,
-        interval);
-  }
-
   /** Draws a configuration. The smaller caches make the pipelines spill, evict and merge. */
   public static ClusterConfig draw(RandomGenerator random) {
     return new ClusterConfig(
