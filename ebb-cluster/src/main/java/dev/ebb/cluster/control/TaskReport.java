@@ -93,6 +93,15 @@ public record TaskReport(
         footprint);
   }
 
+  /**
+   * Returns {@code processedRecords} without those that it has passed to another task of its chain,
+   * as after a producer's choice of the wrong partition. That task counts them again.
+   */
+  public long countUnforwardedRecords() {
+    return processedRecords
+        - (task.chain() < sentRecords.size() ? sentRecords.get(task.chain()) : 0);
+  }
+
   /** Returns the report of a later interval in which nothing has been counted. */
   public TaskReport clearCounts() {
     return new TaskReport(

@@ -1,6 +1,9 @@
 package dev.ebb.cluster.trace;
 
+import dev.ebb.api.compat.Revision;
+import dev.ebb.api.compat.Since;
 import dev.ebb.cluster.NodeId;
+import dev.ebb.cluster.TaskId;
 import java.util.List;
 import java.util.Map;
 
@@ -11,13 +14,26 @@ import java.util.Map;
  * @param stageNanos the execution time, by chain number and stage name
  * @param commitMsByReplica the mean time of a commit, divided among the replicas that came last
  * @param tasks only those with a long delay or with hot keys
+ * @param disconnectedTasks those whose latest batch came on a connection that has closed since the
+ *     previous report
  */
 public record TraceReport(
     List<Trace> traces,
     Map<Stall, Long> stallsMs,
     Map<Integer, Map<String, Long>> stageNanos,
     Map<NodeId, Long> commitMsByReplica,
-    List<TaskDiagnostics> tasks) {
+    List<TaskDiagnostics> tasks,
+    @Since(Revision.V5) List<TaskId> disconnectedTasks) {
   public static final TraceReport EMPTY =
       new TraceReport(List.of(), Map.of(), Map.of(), Map.of(), List.of());
+
+  /** Creates a report without {@code disconnectedTasks}. */
+  public TraceReport(
+      List<Trace> traces,
+      Map<Stall, Long> stallsMs,
+      Map<Integer, Map<String, Long>> stageNanos,
+      Map<NodeId, Long> commitMsByReplica,
+      List<TaskDiagnostics> tasks) {
+    this(traces, stallsMs, stageNanos, commitMsByReplica, tasks, List.of());
+  }
 }

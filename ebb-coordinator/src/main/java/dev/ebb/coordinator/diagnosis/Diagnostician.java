@@ -32,12 +32,18 @@ import org.jspecify.annotations.Nullable;
 public final class Diagnostician {
   private static final long REPORT_LIFETIME_MS = 5000;
 
+  /** The workers' reports of one moment arrive within this time. */
+  private static final long REPORT_SKEW_MS = 1500;
+
   private final long latencyLimitMs;
   private final Map<NodeId, RecentReports> reportsByNode = new TreeMap<>();
   private final Map<TaskId, InputProgress> progressByTask = new TreeMap<>();
 
   /** Until when producers may wait for each failed node. */
   private final Map<NodeId, Long> failureEndsMs = new TreeMap<>();
+
+  private long admissionTimeMs;
+  private long disconnectionTimeMs;
 
   public Diagnostician(Duration latencyLimit) {
     latencyLimitMs = latencyLimit.toMillis();
@@ -51,14 +57,24 @@ public final class Diagnostician {
             .map(TaskDiagnostics::task)
             .collect(Collectors.toSet());
     failureEndsMs.values().removeIf(endMs -> endMs <= nowMs);
-    boolean mayBlockProducers = !throttlingTasks.isEmpty() || !failureEndsMs.isEmpty();
+    // A failed task's next owner has not seen its producers, so it cannot tell that they have left.
+    boolean hasInputEnded = admissionTimeMs - disconnectionTimeMs < REPORT_SKEW_MS;
+    boolean mayBlockProducers =
+        !throttlingTasks.isEmpty() || (!failureEndsMs.isEmpty() && !hasInputEnded);
     for (TaskReport task : report.tasks()) {
+      if (task.ingressRecords() > 0) {
+        admissionTimeMs = nowMs;
+      }
       if (task.phase() != TaskReport.Phase.RECOVERING) {
         progressByTask
             .computeIfAbsent(
                 task.task(), _ -> new InputProgress(nowMs - report.intervalNanos() / 1_000_000))
             .addReport(task, throttlingTasks.contains(task.task()), mayBlockProducers, nowMs);
       }
+    }
+    for (TaskId task : report.traces().disconnectedTasks()) {
+      disconnectionTimeMs = nowMs;
+      Optional.ofNullable(progressByTask.get(task)).ifPresent(InputProgress::addDisconnection);
     }
   }
 

@@ -18,6 +18,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DiagnosticianTest {
   private static final TaskId TASK = new TaskId(0, 0);
@@ -26,6 +29,8 @@ class DiagnosticianTest {
   private final Diagnostician diagnostician = new Diagnostician(Duration.ofMillis(300));
   private final Counters counters = new Counters();
   private long nowMs = 1_800_000_000_000L;
+  private long forwardedRecords;
+  private List<TaskId> disconnectedTasks = List.of();
 
   @Test
   void estimatesTheOfferedRateAndTheDelayOfAThrottledProducer() {
@@ -98,6 +103,133 @@ class DiagnosticianTest {
     assertThat(diagnose(false).offeredRate()).isLessThan(1);
   }
 
+  /** Its producer waits for another worker, so that no report of this one shows the throttling. */
+  @ParameterizedTest
+  @ValueSource(ints = {4, 60})
+  void followsABacklogAcrossASilenceWithoutThrottling(int silenceSeconds) {
+    long timestampMs = addBacklog();
+    for (int second = 0; second < silenceSeconds; second++) {
+      addReport(0, 0);
+    }
+    addReport(1200, timestampMs + 3000);
+
+    assertThat(diagnose(false).offeredRate()).isCloseTo(400, within(10.0));
+    assertThat(diagnose(false).delayMs()).isEqualTo(nowMs - timestampMs - 3000);
+  }
+
+  @Test
+  void followsABacklogAcrossSlowSecondsAndTheOlderRecordsOfAnotherProducer() {
+    long timestampMs = addBacklog();
+    for (int second = 0; second < 4; second++) {
+      addReport(200, timestampMs += 500);
+    }
+    addReport(20, timestampMs - 5000);
+    for (int second = 0; second < 3; second++) {
+      addReport(1200, timestampMs += 3000);
+    }
+
+    assertThat(diagnose(false).offeredRate()).isCloseTo(400, within(10.0));
+    assertThat(diagnose(false).delayMs()).isEqualTo(nowMs - timestampMs);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 86_400_000})
+  void stopsFollowingTimestampsThatNoLongerAdvance(long decreaseMs) {
+    long timestampMs = addBacklog() - decreaseMs;
+    for (int second = 0; second < 20; second++) {
+      addReport(500, timestampMs, new TaskDiagnostics(TASK, 0, true, List.of()));
+    }
+
+    assertThat(diagnose(false).offeredRate()).isCloseTo(500, within(1.0));
+    assertThat(diagnose(false).delayMs()).isNull();
+  }
+
+  /** With a full buffer, {@code send} blocks, and the later records get later timestamps. */
+  @Test
+  void countsTheBurstOfABlockedProducerForTheTimeOfItsBlocking() {
+    addSteadyInput();
+    long timestampMs = nowMs;
+    for (int second = 0; second < 30; second++) {
+      addReport(0, 0, new TaskDiagnostics(TASK, 0, true, List.of()));
+    }
+    addReport(2000, timestampMs + 5000);
+    for (int second = 0; second < 12; second++) {
+      addReport(second < 6 ? 2000 : 400, nowMs + 1000);
+
+      assertThat(diagnose(false).offeredRate()).isCloseTo(400, within(40.0));
+    }
+  }
+
+  @Test
+  void forgetsABurstAsSoonAsTheAdmittedRateDoes() {
+    for (int second = 0; second < 10; second++) {
+      addReport(second < 5 ? 5000 : 400, nowMs + 1000);
+    }
+
+    assertThat(diagnose(false).offeredRate()).isEqualTo(diagnose(false).admittedRate());
+  }
+
+  @Test
+  @ExpectedToFail("Without earlier reports, a backlog looks like a replay of old records")
+  void estimatesTheOfferedRateOfABacklogThatPrecedesTheElection() {
+    long timestampMs = nowMs - 60_000;
+    for (int second = 0; second < 10; second++) {
+      addReport(1200, timestampMs += 3000, new TaskDiagnostics(TASK, 0, true, List.of()));
+    }
+
+    assertThat(diagnose(false).offeredRate()).isCloseTo(400, within(40.0));
+  }
+
+  @Test
+  void seesNoDelayWhenAProducerDisconnectsAfterAFailure() {
+    diagnostician.addFailure(new NodeId(2), nowMs);
+    addSteadyInput();
+    addDisconnection(TASK);
+    addSilence();
+
+    assertThat(diagnose(false).delayMs()).isNull();
+  }
+
+  @Test
+  void seesNoDelayWhenAProducerDisconnectsWhileAnotherIsThrottled() {
+    addSteadyInput();
+    addDisconnection(TASK);
+    addSilence(new TaskDiagnostics(new TaskId(0, 1), 0, true, List.of()));
+
+    assertThat(diagnose(false).delayMs()).isNull();
+  }
+
+  @Test
+  void seesNoDelayWhenAProducerEndsBeforeItReachesTheNextOwner() {
+    addSteadyInput();
+    diagnostician.addFailure(new NodeId(2), nowMs);
+    addDisconnection(new TaskId(0, 1));
+    addSilence();
+
+    assertThat(diagnose(false).delayMs()).isNull();
+  }
+
+  @Test
+  void countsTheWaitOfAProducerThatHasReconnected() {
+    diagnostician.addFailure(new NodeId(2), nowMs);
+    addSteadyInput();
+    addDisconnection(TASK);
+    addSteadyInput();
+    addSilence();
+
+    assertThat(diagnose(false).delayMs()).isEqualTo(10_000);
+  }
+
+  @Test
+  @ExpectedToFail("A connected producer that is idle looks like one that waits for the failed node")
+  void seesNoDelayWhenAConnectedProducerStopsAfterAFailure() {
+    diagnostician.addFailure(new NodeId(2), nowMs);
+    addSteadyInput();
+    addSilence();
+
+    assertThat(diagnose(false).delayMs()).isNull();
+  }
+
   @Test
   void namesALimitingKeyOnlyToItsReaders() {
     addReport(
@@ -123,6 +255,15 @@ class DiagnosticianTest {
     assertThat(diagnose(true).keyLimit()).isNull();
   }
 
+  /** A producer's partitioner has sent half of the chain's records to the wrong task. */
+  @Test
+  void countsAForwardedRecordOnceInAKeysShare() {
+    forwardedRecords = 1000;
+    addReport(2000, nowMs, new TaskDiagnostics(TASK, 0, false, List.of(new KeyLoad("a", 1000, 0))));
+
+    assertThat(diagnose(true).hotKeys().getFirst().recordShare()).isEqualTo(0.5);
+  }
+
   @Test
   void quotesTheReplayCommandForAShell() {
     counters.addCount(new Counters.Count("it's", ErrorTypes.getCounterName("a.B$C: secret"), 3));
@@ -142,6 +283,28 @@ class DiagnosticianTest {
     }
   }
 
+  /** Returns the latest timestamp that is admitted after 40 s at half of the offered 400/s. */
+  private long addBacklog() {
+    addSteadyInput();
+    long timestampMs = nowMs;
+    for (int second = 0; second < 40; second++) {
+      addReport(200, timestampMs += 500, new TaskDiagnostics(TASK, 0, true, List.of()));
+    }
+    return timestampMs;
+  }
+
+  private void addSilence(TaskDiagnostics... diagnostics) {
+    for (int second = 0; second < 10; second++) {
+      addReport(0, 0, diagnostics);
+    }
+  }
+
+  private void addDisconnection(TaskId task) {
+    disconnectedTasks = List.of(task);
+    addReport(100, nowMs + 250);
+    disconnectedTasks = List.of();
+  }
+
   private Diagnosis diagnose(boolean includesKeys) {
     var chain = new ChainDescriptor(List.of("count"), 1, true, List.of());
     return diagnostician.createDiagnosis(List.of(chain), counters, includesKeys, nowMs);
@@ -157,16 +320,16 @@ class DiagnosticianTest {
             "",
             recordCount,
             timestampMs,
-            recordCount,
+            recordCount + forwardedRecords,
             0,
             9 * SECOND_NANOS / 10,
-            List.of(),
+            List.of(forwardedRecords),
             0,
             0,
             0,
             false,
             0);
-    var traces = new TraceReport(List.of(), Map.of(), Map.of(), Map.of(), List.of(diagnostics));
+    var traces = new TraceReport(List.of(), Map.of(), Map.of(), Map.of(), List.of(diagnostics), disconnectedTasks);
     diagnostician.addReport(
         new NodeId(1),
         new WorkerReport(

@@ -217,6 +217,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
       return;
     }
     isClosed = true;
+    observer.onConnectionClosed(id);
     if (nextReservation != null) {
       nextReservation.release();
     }

@@ -11,6 +11,7 @@ import dev.ebb.planner.estimate.Demand;
 final class StallFilter {
   private double missingRecords;
   private double dipSeconds;
+  private double sampleSeconds;
 
   /**
    * Returns the rate of one second's {@code demand}, which the trend puts at {@code expectedRate}.
@@ -21,12 +22,16 @@ final class StallFilter {
     double tolerance =
         expectedRate * Math.max(Tuning.LOAD_TOLERANCE, Tuning.TREND_SIGNIFICANCE * noise);
     missingRecords *= Numerics.computeDecay(1, Tuning.WARM_UP_SECONDS);
+    sampleSeconds++;
     double excess = demand.rate() - expectedRate;
     if (excess < -tolerance) {
       dipSeconds++;
       // Workers count as saturated or throttling only once that has lasted.
       boolean isDelayed = demand.isSaturated() || demand.isThrottled();
-      if (dipSeconds > (isDelayed ? Tuning.WARM_UP_SECONDS : Tuning.TRANSIENT_SECONDS)) {
+      // A new leader's first samples may be the burst, and the dip the true rate.
+      boolean outlastsEarlierSamples = 2 * dipSeconds > sampleSeconds;
+      if (outlastsEarlierSamples
+          || dipSeconds > (isDelayed ? Tuning.WARM_UP_SECONDS : Tuning.TRANSIENT_SECONDS)) {
         missingRecords = 0;
         return demand.rate();
       }

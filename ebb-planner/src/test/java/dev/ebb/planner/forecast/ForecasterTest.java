@@ -180,6 +180,20 @@ class ForecasterTest {
     assertThat(forecasts.getLast().keptRate()).isCloseTo(2_500, withinPercentage(3));
   }
 
+  /** A leader is elected while the producers send their backlog. */
+  @Test
+  void holdsTheRateOfItsFirstSamplesNoLongerThanTheyLasted() {
+    List<Forecast> forecasts =
+        listForecasts(
+            12,
+            second -> {
+              double rate = second < 4 ? 5_000 : 1_000;
+              return new Demand(rate, rate, 0, 0, false, true);
+            });
+
+    assertThat(forecasts.getLast().sizingRate()).isCloseTo(1_000, withinPercentage(10));
+  }
+
   private static double getSawtoothRate(int second) {
     return 1_000 + 20.0 * (second % 60);
   }

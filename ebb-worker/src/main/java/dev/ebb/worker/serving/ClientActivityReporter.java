@@ -7,6 +7,7 @@ import dev.ebb.cluster.io.AlignedTimer;
 import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.worker.topic.ClientObserver;
+import dev.ebb.worker.trace.Tracer;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -27,6 +28,7 @@ final class ClientActivityReporter implements ClientObserver, AutoCloseable {
 
   private final EventLoop loop;
   private final ControlPlane control;
+  private final Tracer tracer;
   private final Cancellable timer;
   private final Set<ControlMessage.ClientActivity.Client> refreshingClients = new LinkedHashSet<>();
   private boolean hasReceivedBytes;
@@ -34,9 +36,10 @@ final class ClientActivityReporter implements ClientObserver, AutoCloseable {
   private @Nullable Cancellable probes;
   private long silenceStartNanos;
 
-  ClientActivityReporter(EventLoop loop, ControlPlane control) {
+  ClientActivityReporter(EventLoop loop, ControlPlane control, Tracer tracer) {
     this.loop = loop;
     this.control = control;
+    this.tracer = tracer;
     timer = new AlignedTimer(loop, ControlMessage.HEARTBEAT_INTERVAL, this::sendReport);
   }
 
@@ -52,6 +55,11 @@ final class ClientActivityReporter implements ClientObserver, AutoCloseable {
       String idPrefix = clientId.substring(0, Math.min(clientId.length(), MAX_CLIENT_ID_LENGTH));
       refreshingClients.add(new ControlMessage.ClientActivity.Client(host, idPrefix));
     }
+  }
+
+  @Override
+  public void onConnectionClosed(long sessionId) {
+    tracer.onSessionClosed(sessionId);
   }
 
   @Override

@@ -63,7 +63,7 @@ public final class WorkerTopicService extends RoutingTopicService implements Aut
     this.tracer = tracer;
     this.inputSchedule = inputSchedule;
 
-    clientActivity = new ClientActivityReporter(loop, control);
+    clientActivity = new ClientActivityReporter(loop, control, tracer);
     retention = new RetentionEnforcer(loop, control, getPartitionsByTopic(), table::getTask);
   }
 
@@ -146,6 +146,7 @@ public final class WorkerTopicService extends RoutingTopicService implements Aut
     if (topic.isInput()) {
       task.upgradeIfInputIsMissing();
     }
+    tracer.onBatchOffered(task.getId(), batch.sessionId());
     task.offerBatch(batch, forwarder, callback);
   }
 

@@ -20,6 +20,9 @@ public interface ClientObserver {
   /** Reports a running client's lookup of metadata or a coordinator, as follows each timeout. */
   default void onMetadataRefresh(String host, String clientId) {}
 
+  /** Reports the end of the connection whose batches have had {@code sessionId}. */
+  default void onConnectionClosed(long sessionId) {}
+
   /** Reports, once a second at most, that the gateway has refused connections at its limit. */
   default void onConnectionsRefused(String description) {}
 }

@@ -15,8 +15,10 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 
@@ -35,6 +37,8 @@ public final class Tracer {
   private final List<Trace> finishedTraces = new ArrayList<>();
   private Map<Integer, Map<String, Long>> stageNanos = new TreeMap<>();
   private final List<TaskDiagnostics> diagnostics = new ArrayList<>();
+  private final Map<TaskId, Long> latestSessionIds = new HashMap<>();
+  private final Set<Long> closedSessionIds = new HashSet<>();
   private Map<NodeId, Long> commitMsByReplica = new TreeMap<>();
   private long commitCount;
   private long maxStateReadMs;
@@ -58,6 +62,14 @@ public final class Tracer {
 
   public TaskTracer createTaskTracer(TaskId task) {
     return new TaskTracer(this, loop, self, task);
+  }
+
+  public void onBatchOffered(TaskId task, long sessionId) {
+    latestSessionIds.put(task, sessionId);
+  }
+
+  public void onSessionClosed(long sessionId) {
+    closedSessionIds.add(sessionId);
   }
 
   /** Reports that the traced record at {@code offset} has become readable. */
@@ -93,7 +105,7 @@ public final class Tracer {
     commitMsByReplica.replaceAll((_, totalMs) -> totalMs / commitCount);
     var report =
         new TraceReport(
-            sampleTraces(), stallsMs, stageNanos, commitMsByReplica, List.copyOf(diagnostics));
+            sampleTraces(), stallsMs, stageNanos, commitMsByReplica, List.copyOf(diagnostics), takeDisconnectedTasks());
     unfetchedByTopic.values().removeIf(unfetched -> unfetched.removeExpired(loop.getWallTimeMs()));
     finishedTraces.clear();
     stageNanos = new TreeMap<>();
@@ -131,6 +143,17 @@ public final class Tracer {
     Map<String, Long> chainNanos = stageNanos.computeIfAbsent(chain, _ -> new TreeMap<>());
     taskStageNanos.forEach((stage, nanos) -> chainNanos.merge(stage, nanos, Long::sum));
     maxStateReadMs = Math.max(maxStateReadMs, stateReadMs);
+  }
+
+  private List<TaskId> takeDisconnectedTasks() {
+    List<TaskId> tasks =
+        latestSessionIds.entrySet().stream()
+            .filter(entry -> closedSessionIds.contains(entry.getValue()))
+            .map(Map.Entry::getKey)
+            .sorted()
+            .toList();
+    closedSessionIds.clear();
+    return tasks;
   }
 
   /** Returns the median trace of each stratum, with the weight of the whole stratum. */
