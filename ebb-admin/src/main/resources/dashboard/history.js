@@ -9,19 +9,21 @@ const HOUR_MS = 3_600_000;
 
 const isLateWindow = (event) => event.kind === "late";
 
+function createEmptyPeriod(startMs, endMs, reason) {
+  return { start_ms: startMs, end_ms: endMs, samples: [], events: [], error: `No history: ${reason}` };
+}
+
 /** Returns the history of `day`, as YYYY-MM-DD in the browser's time zone, or of the last 24 hours if it is empty. */
 export async function fetchPeriod(day) {
   // The rest of the dashboard must work while the object store is down.
   const fetchRange = (startMs, endMs) =>
-    fetchJson(`history?start_ms=${startMs}&end_ms=${endMs}`).catch((failure) => ({
-      start_ms: startMs,
-      end_ms: endMs,
-      samples: [],
-      events: [],
-      error: `No history: ${failure.message}`,
-    }));
+    fetchJson(`history?start_ms=${startMs}&end_ms=${endMs}`).catch((failure) => createEmptyPeriod(startMs, endMs, failure.message));
   if (day) {
     const start = new Date(`${day}T00:00`);
+    // Browsers read February 30 as March 2.
+    if (!/^\d{4}-\d\d-\d\d$/.test(day) || start.getDate() !== Number(day.slice(-2))) {
+      return createEmptyPeriod(Date.now() - 24 * HOUR_MS, Date.now(), `'${day}' is not a date in the form YYYY-MM-DD`);
+    }
     return fetchRange(start.getTime(), new Date(start).setDate(start.getDate() + 1));
   }
   // The cluster's clock may be ahead of the browser's.
@@ -115,9 +117,9 @@ export function createCostPanel({ period: { cost } }) {
 export const createEventList = ({ period }) => listEvents(period, (event) => !isLateWindow(event));
 export const createLateWindowList = ({ period }) => listEvents(period, isLateWindow);
 
-/** A late window's description has its diagnosis, then its waits and stalls after semicolons. */
+/** A late window's description has its diagnosis, then its waits, stalls and advice after semicolons. */
 function createEventRow(event) {
-  const [summary, ...details] = isLateWindow(event) ? event.description.split(/; (?=waits|stalls)/) : [event.description];
+  const [summary, ...details] = isLateWindow(event) ? event.description.split(/; (?=waits|stalls|advice)/) : [event.description];
   return createElement(
     "p",
     {},

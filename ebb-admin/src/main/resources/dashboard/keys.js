@@ -26,10 +26,10 @@ function createKeyRow(key, indexInChain) {
   return createElement(
     "tr",
     { class: key.limits_rate ? "compact bad" : "compact" },
-    createElement("td", { class: "text" }, indexInChain === 0 && key.chain),
+    createElement("td", { class: "name", title: key.chain }, indexInChain === 0 && key.chain),
     createElement(
       "td",
-      { class: "text" },
+      { class: "name", title: key.key ?? "" },
       key.key == null ? createElement("span", { class: "muted" }, "needs the consume right") : createElement("code", {}, key.key),
     ),
     createShareCell(key.record_share, `${formatCount(key.rate)}/s`),

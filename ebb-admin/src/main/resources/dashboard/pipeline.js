@@ -1,10 +1,10 @@
-import { createElement, createSvg } from "./dom.js";
+import { createCaption, createElement, createSvg } from "./dom.js";
 import { formatBytes, formatCompact, formatTotal, getChainColor } from "./format.js";
 
 const GAP = { x: 78, y: 12 };
 
 /** In pixels. `footer` is the height without stages, and `margins` the width beside a stage's name. */
-const BOX = { minWidth: 236, maxWidth: 420, footer: 80, lineHeight: 20, margins: 80, edgeY: 20 };
+const BOX = { minWidth: 236, maxWidth: 420, footer: 99, lineHeight: 20, margins: 80, edgeY: 20 };
 
 const textMeter = Object.assign(new OffscreenCanvas(1, 1).getContext("2d"), { font: "600 13px system-ui, sans-serif" });
 
@@ -110,12 +110,9 @@ function createChainBox(status, chain, index, { x, y, width, height }) {
     "div",
     { class: isBackpressured ? "chain backpressured" : "chain", style },
     createElement("div", { class: "stages" }, listStages(chain).map((name) => createStageRow(status.diagnosis.stages, chain, name))),
-    createElement("p", {}, `${formatTotal(status, chain.processed_rate)} records/s, ${formatTotal(status, chain.execution_load, (load) => load.toFixed(2))} cores`),
-    createElement(
-      "p",
-      { class: "muted" },
-      `${chain.task_count} tasks, ${formatTotal(status, chain.state_bytes, formatBytes)}, backlog ${formatTotal(status, chain.backlog_records)}`,
-    ),
+    createElement("p", {}, `${formatTotal(status, chain.processed_rate)} records/s`),
+    createCaption(`${formatTotal(status, chain.execution_load, (load) => load.toFixed(2))} cores, ${chain.task_count} tasks`),
+    createCaption(`${formatTotal(status, chain.state_bytes, formatBytes)}, backlog ${formatTotal(status, chain.backlog_records, formatCompact)}`),
     isBackpressured
       ? createElement("p", { class: "warning" }, `backpressure on ${chain.backpressured_tasks} tasks`)
       : createElement("p", { class: "muted" }, status.is_ready ? "no backpressure" : "incomplete data"),

@@ -46,6 +46,7 @@ form.addEventListener("submit", async (event) => {
   event.preventDefault();
   const button = form.querySelector("button");
   button.disabled = true;
+  document.getElementById("profile").replaceChildren();
   stateText.textContent = `sampling node-${nodeSelect.value}…`;
   try {
     const options = { method: "POST", headers: { "Content-Type": "application/json" }, timeoutMs: REQUEST_TIMEOUT_MS };

@@ -8,12 +8,21 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -26,6 +35,17 @@ class OperationsIT {
       "{\"chain\":\"c\",\"key\":\""
           + MARKUP
           + "\",\"rate\":1,\"cores\":1,\"record_share\":1,\"time_share\":1}";
+
+  private static final String SCRIPT_TEMPLATE =
+      """
+      <script type="module">
+      async function waitFor(find) {
+        while (!find()) await new Promise((resolve) => setTimeout(resolve, 20));
+        return find();
+      }
+      %s
+      </script>
+      """;
 
   @TempDir private static Path directory;
   private static ReleasedCluster cluster;
@@ -167,20 +187,141 @@ class OperationsIT {
             .replaceAll("(\"(pipeline_name|reason|name)\":\"|\"stage_names\":\\[\")", "$1" + MARKUP)
             .replaceAll("\"waits\":\\[[^]]*]", "\"waits\":[\"" + MARKUP + "\"]")
             .replaceAll("\"hot_keys\":\\[[^]]*]", "\"hot_keys\":[" + HOT_KEY + "]");
-    HttpServer proxy = startProxy(overview);
+    String page = renderWithResponses(Map.of("/overview", overview), "");
+    assertThat(page.replaceAll(" title=\"[^\"]*\"", ""))
+        .contains("<li>&lt;img src=x", "<span>&lt;img src=x", "<code>&lt;img src=x")
+        .doesNotContain("<img src=\"x\"", "No current data");
+  }
+
+  @Test
+  void cutsNoFigureAndWrapsNoKeyOnANarrowPage() throws Exception {
+    String hotKey = HOT_KEY.replace(MARKUP, "1234567").replace("\"c\"", "\"telemetry\"");
+    String overview =
+        cluster
+            .fetchText(1, "/overview")
+            .replaceAll("\"hot_keys\":\\[[^]]*]", "\"hot_keys\":[" + hotKey + "]")
+            .replaceAll("(\"(backlog_records|processed_rate)\":)[^,]*", "$114400000")
+            .replaceAll("(\"state_bytes\":)[^,]*", "$1999000000000");
+    String script =
+        """
+        document.body.style.width = "350px";
+        const range = document.createRange();
+        range.selectNodeContents(await waitFor(() => document.querySelector("#hot-keys code")));
+        const cutLines = [...document.querySelectorAll(".chain p")].filter((line) => line.scrollWidth > line.clientWidth);
+        document.title = `${range.getClientRects().length} lines, ${cutLines.length} cut`;
+        """;
+
+    assertThat(renderWithResponses(Map.of("/overview", overview), script))
+        .contains("<title>1 lines, 0 cut</title>");
+  }
+
+  @Test
+  void removesAnEarlierProfileWhenAnotherIsRequested() throws Exception {
+    String profile =
+        """
+        {"node":1,"pipeline_seconds":1,"engine_seconds":1,
+         "methods":[{"method":"Earlier.run","self_seconds":1,"total_seconds":1}],
+         "flame_graph":"<svg xmlns='http://www.w3.org/2000/svg'/>"}
+        """;
+    String script =
+        """
+        const form = document.getElementById("profile-form");
+        await waitFor(() => form.querySelector("option"));
+        form.requestSubmit();
+        await waitFor(() => document.querySelector("#profile svg"));
+        window.fetch = () => Promise.reject();
+        form.requestSubmit();
+        """;
+
+    assertThat(renderWithResponses(Map.of("/profile", profile), script))
+        .contains("No profile: ", "<div id=\"profile\"></div>");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"foo", "2026-02-30"})
+  void namesAnInvalidDay(String day) throws Exception {
+    assertThat(Browser.renderPage(directory, cluster.getUrl(1) + "#day=" + day))
+        .contains("'" + day + "' is not a date")
+        .doesNotContain("NaN");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void offersAReplayOnlyForPendingDeadLetters(boolean isPending) throws Exception {
+    String group = "\"stage\":\"parse\",\"error\":\"E\"";
+    String overview =
+        cluster
+            .fetchText(1, "/overview")
+            .replaceFirst("\"dead_letter_count\":0", "\"dead_letter_count\":75")
+            .replace(
+                "\"dead_letter_groups\":[",
+                "\"dead_letter_groups\":[{" + group + ",\"count\":75,\"replay_command\":\"ebb x\"}");
+    String example = isPending ? "{" + group + ",\"time_ms\":1,\"message\":\"m\"}" : "";
+    String examples = "{\"at_end\":true,\"examples\":[" + example + "]}";
+
+    String script =
+        """
+        await waitFor(() => {
+          dispatchEvent(new Event("hashchange")); // Refreshes the page.
+          return document.querySelector(".error-group")?.textContent.includes("looking") === false;
+        });
+        """;
+
+    String page =
+        renderWithResponses(
+            Map.of("/overview", overview, "/dead-letter-examples", examples), script);
+
+    assertThat(page.contains("ebb x --url")).isEqualTo(isPending);
+    assertThat(page.contains("class=\"bad\">75<")).isEqualTo(isPending);
+    assertThat(page.contains("none is pending")).isEqualTo(!isPending);
+  }
+
+  @Test
+  void dividesTheHistoryAtTheReadersMidnight() throws Exception {
+    List<Long> timesMs =
+        listSampleTimesMs(
+            await()
+                .atMost(EbbProcesses.TIMEOUT)
+                .until(() -> readHistory(1), history -> history.path("samples").size() > 4));
+    Instant midnight = Instant.ofEpochMilli(timesMs.get(1)).truncatedTo(ChronoUnit.SECONDS);
+    int utcSeconds = midnight.atZone(ZoneOffset.UTC).toLocalTime().toSecondOfDay();
+    var zone = ZoneOffset.ofTotalSeconds((utcSeconds > 43_200 ? 86_400 : 0) - utcSeconds);
+    LocalDate day = LocalDate.ofInstant(midnight, zone);
+
+    assertThat(listSampleTimesMs(readDay(day.minusDays(1), zone))).containsExactly(timesMs.get(0));
+    assertThat(listSampleTimesMs(readDay(day, zone))).startsWith(timesMs.get(1), timesMs.get(2));
+  }
+
+  private static JsonNode readDay(LocalDate day, ZoneOffset zone) throws Exception {
+    return JsonMapper.shared()
+        .readTree(
+            cluster.runCommand(
+                "env",
+                "TZ=" + ZoneId.ofOffset("GMT", zone),
+                "bin/ebb",
+                "history",
+                "--json",
+                "--day=" + day,
+                "--url=" + cluster.getUrl(1)));
+  }
+
+  private static List<Long> listSampleTimesMs(JsonNode history) {
+    return history.path("samples").valueStream().map(each -> each.path("time_ms").asLong()).toList();
+  }
+
+  /** Renders the dashboard with {@code responsesByPath} as its data, and runs {@code script}. */
+  private static String renderWithResponses(
+      Map<String, String> responsesByPath, String script) throws Exception {
+    HttpServer proxy = startProxy(responsesByPath, SCRIPT_TEMPLATE.formatted(script));
     try {
-      String page =
-          Browser.renderPage(directory, "http://127.0.0.1:" + proxy.getAddress().getPort());
-      assertThat(page.replaceAll(" title=\"[^\"]*\"", ""))
-          .contains("<li>&lt;img src=x", "<span>&lt;img src=x", "<code>&lt;img src=x")
-          .doesNotContain("<img src=\"x\"", "No current data");
+      return Browser.renderPage(directory, "http://127.0.0.1:" + proxy.getAddress().getPort());
     } finally {
       proxy.stop(0);
     }
   }
 
-  /** Serves the cluster's dashboard, with {@code overview} as its data. */
-  private static HttpServer startProxy(String overview) throws IOException {
+  private static HttpServer startProxy(Map<String, String> responsesByPath, String scriptElement)
+      throws IOException {
     HttpServer proxy = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
     proxy.createContext(
         "/",
@@ -188,12 +329,16 @@ class OperationsIT {
           try (exchange) {
             String path = exchange.getRequestURI().getPath();
             String body =
-                path.equals("/overview")
-                    ? overview
+                responsesByPath.containsKey(path)
+                    ? responsesByPath.get(path)
                     : cluster
                         .fetchText(1, exchange.getRequestURI().toString())
-                        .replace("\"description\":\"", "\"description\":\"" + MARKUP);
-            String type = path.endsWith(".js") ? "text/javascript" : "text/html";
+                        .replace("\"description\":\"", "\"description\":\"" + MARKUP)
+                        .replace("</body>", scriptElement + "</body>");
+            String type =
+                path.endsWith(".js")
+                    ? "text/javascript"
+                    : path.endsWith(".css") ? "text/css" : "text/html";
             exchange.getResponseHeaders().set("Content-Type", type);
             exchange.sendResponseHeaders(200, 0);
             exchange.getResponseBody().write(body.getBytes(StandardCharsets.UTF_8));

@@ -94,10 +94,12 @@ class RepairIT {
     runCommand("dead-letters", "replay", "--error=too large");
     assertThat(readTopic("dead-letters")).as("with the one that failed again").hasSize(4);
     assertThat(runCommand("dead-letters")).contains("pending", "replayed", "discarded");
+    waitForStatusText("ebb dead-letters replay --stage=total");
     runCommand("deploy", "--pipeline=orders", buildJar(true));
     runCommand("dead-letters", "replay", "--all");
     waitForTotals("ann 1", "ann 11", "bob 2");
     assertThat(runCommand("dead-letters", "--pending")).isBlank();
+    assertThat(waitForStatusText("none is pending")).doesNotContain("ebb dead-letters replay");
 
     sendLines("partner", "ann 100");
     sendLines("rates", "bob 3", "cy 0");
@@ -162,6 +164,12 @@ class RepairIT {
         producer.send(new ProducerRecord<>(topic, line)).get();
       }
     }
+  }
+
+  private String waitForStatusText(String expectedText) {
+    return await()
+        .atMost(EbbProcesses.TIMEOUT)
+        .until(() -> runCommand("status"), status -> status.contains(expectedText));
   }
 
   private String runCommand(String... arguments) throws Exception {

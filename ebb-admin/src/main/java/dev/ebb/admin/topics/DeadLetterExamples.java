@@ -7,17 +7,24 @@ import dev.ebb.gateway.rpc.RpcMessage;
 import dev.ebb.gateway.rpc.TopicClient;
 import dev.ebb.gateway.rpc.TopicReader;
 import dev.ebb.runtime.operator.DeadLetterState;
+import dev.ebb.runtime.operator.RedriveHeader;
 import dev.ebb.runtime.operator.UserCode;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds an example for each stage and error type in the dead-letter topic. A request reads at most
+ * Finds a pending example for each stage and error type in the dead-letter topic. A request reads at most
  * two pages: one after those of the earlier requests, and the latest records of each partition.
  */
 public final class DeadLetterExamples {
@@ -26,8 +33,9 @@ public final class DeadLetterExamples {
   private static final int MAX_GROUP_COUNT = 1000;
   private static final int MAX_TEXT_LENGTH = 1000;
   private static final int LATEST_RECORD_COUNT = 4;
+  private static final int MAX_ID_COUNT = 1000;
 
-  /** The examples so far. Unless {@code atEnd}, another request may find more. */
+  /** The examples so far. If {@code atEnd}, a group without one has no pending dead letter. */
   public record Page(List<Example> examples, boolean atEnd) {}
 
   /**
@@ -48,8 +56,14 @@ public final class DeadLetterExamples {
 
   private record Group(String stage, String error) {}
 
+  private record Entry(Example example, int partition, RedriveHeader.Id id) {}
+
   private final TopicClient client;
-  private final Map<Group, Example> examples = new LinkedHashMap<>();
+  private final Map<Group, Entry> examples = new LinkedHashMap<>();
+
+  /** By partition. The dead letters before these are resolved, which is final. */
+  private final Map<Integer, Long> firstPendingOffsets = new HashMap<>();
+
   private final List<Long> offsets = new ArrayList<>();
   private String clusterId = "";
 
@@ -63,9 +77,11 @@ public final class DeadLetterExamples {
     if (!clusterId.equals(client.getLayout().clusterId()) || offsets.size() != partitionCount) {
       clusterId = client.getLayout().clusterId();
       examples.clear();
+      firstPendingOffsets.clear();
       offsets.clear();
       offsets.addAll(Collections.nCopies(partitionCount, TopicReader.EARLIEST_OFFSET));
     }
+    removeResolvedExamples();
     TopicReader.Page page = readExamples(topic, offsets);
     Collections.copy(offsets, page.nextOffsets());
     if (!page.isAtEnd()) {
@@ -81,13 +97,48 @@ public final class DeadLetterExamples {
                       Math.max(offsets.get(index), endOffsets.get(index) - LATEST_RECORD_COUNT))
               .toList());
     }
-    return new Page(List.copyOf(examples.values()), page.isAtEnd());
+    return new Page(examples.values().stream().map(Entry::example).toList(), page.isAtEnd());
+  }
+
+  /** The group of a resolved example may have other dead letters, so those are read again. */
+  private void removeResolvedExamples() {
+    Set<Entry> pending = Set.copyOf(selectPending(examples.values(), Entry::partition, Entry::id));
+    if (examples.values().retainAll(pending)) {
+      firstPendingOffsets.forEach(
+          (partition, offset) -> offsets.set(partition, Math.min(offsets.get(partition), offset)));
+      firstPendingOffsets.clear();
+    }
+  }
+
+  /** Keeps the order of each partition's {@code items}. */
+  private <T> List<T> selectPending(
+      Collection<T> items, Function<T, Integer> getPartition, Function<T, RedriveHeader.Id> getId) {
+    var pending = new ArrayList<T>();
+    items.stream()
+        .collect(Collectors.groupingBy(getPartition))
+        .forEach(
+            (partition, partitionItems) -> {
+              for (List<T> batch :
+                  partitionItems.stream().gather(Gatherers.windowFixed(MAX_ID_COUNT)).toList()) {
+                List<DeadLetterState> states =
+                    client.readDeadLetterStates(partition, batch.stream().map(getId).toList());
+                IntStream.range(0, batch.size())
+                    .filter(index -> states.get(index) == DeadLetterState.PENDING)
+                    .forEach(index -> pending.add(batch.get(index)));
+              }
+            });
+    return pending;
   }
 
   private TopicReader.Page readExamples(RpcMessage.Topic topic, List<Long> startOffsets) {
     TopicReader.Page page = new TopicReader(client, topic, startOffsets).readPage();
     var latestByGroup = new LinkedHashMap<Group, DeadLetter>();
-    for (TopicReader.TopicRecord record : page.records()) {
+    for (TopicReader.TopicRecord record :
+        selectPending(
+            page.records(),
+            TopicReader.TopicRecord::partition,
+            each -> RedriveHeader.Id.of(each.message()))) {
+      firstPendingOffsets.merge(record.partition(), record.offset(), Math::min);
       var deadLetter = new DeadLetter(record.partition(), record.offset(), record.message());
       latestByGroup.put(
           new Group(
@@ -100,8 +151,11 @@ public final class DeadLetterExamples {
           if (examples.size() < MAX_GROUP_COUNT) {
             examples.merge(
                 group,
-                createExample(group, deadLetter),
-                (known, found) -> found.timeMs >= known.timeMs ? found : known);
+                new Entry(
+                    createExample(group, deadLetter),
+                    deadLetter.partition(),
+                    RedriveHeader.Id.of(deadLetter.message())),
+                (known, found) -> found.example.timeMs >= known.example.timeMs ? found : known);
           }
         });
     return page;

@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -17,7 +18,7 @@ final class DiagnosisFormatter {
 
   private DiagnosisFormatter() {}
 
-  static String formatCauses(Diagnosis diagnosis, List<DeadLetterExamples.Example> examples) {
+  static String formatCauses(Diagnosis diagnosis, DeadLetterExamples.Page examples) {
     var lines = new ArrayList<String>();
     diagnosis.stages().stream()
         .filter(stage -> stage.cores() >= MIN_STAGE_CORES)
@@ -32,17 +33,24 @@ final class DiagnosisFormatter {
         .values()
         .forEach(keys -> selectHottest(keys).forEach(key -> lines.add(formatKey(key))));
     for (Diagnosis.DeadLetterGroup group : diagnosis.deadLetterGroups()) {
-      lines.add("error       %s: %,d of %s".formatted(group.stage(), group.count(), group.error()));
-      examples.stream()
-          .filter(
-              example ->
-                  example.stage().equals(group.stage()) && example.error().equals(group.error()))
-          .forEach(
-              example -> {
-                lines.add("  example   %s %s".formatted(example.message(), example.frame()));
-                lines.add("  record    " + example.record());
-              });
-      lines.add("  replay    " + group.replayCommand());
+      Optional<DeadLetterExamples.Example> pending =
+          examples.examples().stream()
+              .filter(
+                  each -> each.stage().equals(group.stage()) && each.error().equals(group.error()))
+              .findFirst();
+      lines.add(
+          "error       %s: %,d of %s%s"
+              .formatted(
+                  group.stage(),
+                  group.count(),
+                  group.error(),
+                  pending.isEmpty() && examples.atEnd() ? ", and none is pending" : ""));
+      pending.ifPresent(
+          example -> {
+            lines.add("  example   %s %s".formatted(example.message(), example.frame()));
+            lines.add("  record    " + example.record());
+            lines.add("  replay    " + group.replayCommand());
+          });
     }
     // Keys and records must not reach the terminal as escape sequences or further lines.
     return lines.stream()
