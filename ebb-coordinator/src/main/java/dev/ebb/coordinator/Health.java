@@ -18,11 +18,13 @@ public record Health(String state, String reason) {
   /**
    * What the leader knows besides the status.
    *
+   * @param awaitsOnlyMovedTasks whether some tasks do not run, and all of them have just moved
    * @param latencyP99Ms of the outputs that are too recent for a late window
    */
   record Symptoms(
       List<String> blockedSinks,
       Optional<String> recentFailure,
+      boolean awaitsOnlyMovedTasks,
       List<NodeId> overloadedWorkers,
       long latencyP99Ms,
       long latencyLimitMs) {}
@@ -48,7 +50,7 @@ public record Health(String state, String reason) {
           "failure",
           symptoms.recentFailure.get() + (status.isReady() ? "; all tasks run again" : ""));
     }
-    if (!status.isReady()) {
+    if (!status.isReady() && !symptoms.awaitsOnlyMovedTasks) {
       return new Health("recovering", "not all tasks are known to run");
     }
     if (!symptoms.overloadedWorkers.isEmpty()) {
@@ -62,6 +64,10 @@ public record Health(String state, String reason) {
     return findLateOutputs(status, symptoms, nowMs)
         .or(() -> findStoppedSource(status))
         .or(() -> status.waits().stream().findFirst().map(wait -> new Health("waiting", wait)))
+        .or(
+            () ->
+                Optional.of(new Health("waiting", "moved tasks replay their last inputs"))
+                    .filter(_ -> symptoms.awaitsOnlyMovedTasks))
         .or(() -> findAbsentNode(status))
         .orElse(new Health("healthy", ""));
   }

@@ -149,14 +149,18 @@ final class Monitor {
   }
 
   private boolean areAllTasksRunning() {
+    return areAllTasksOwned(this::isRunning);
+  }
+
+  private boolean areAllTasksOwned(Predicate<Route> condition) {
     List<Route> routes = state.getOwnerships().listLiveRoutes();
     return routes.size() == state.getOwnerships().getRecords().size()
-        && routes.stream()
-            .map(reports::getLatestTaskReport)
-            .allMatch(
-                task ->
-                    task != null
-                        && (task.phase() == Phase.RUNNING || task.phase() == Phase.MIGRATING));
+        && routes.stream().allMatch(condition);
+  }
+
+  private boolean isRunning(Route route) {
+    TaskReport task = reports.getLatestTaskReport(route);
+    return task != null && (task.phase() == Phase.RUNNING || task.phase() == Phase.MIGRATING);
   }
 
   void recordReport(NodeId node, WorkerReport report, BilledUsage usage) {
@@ -182,17 +186,19 @@ final class Monitor {
     storeProblem = objectStore.pollProblem().orElse(null);
     problems.listNodesWithHungDisks().forEach(lateWindows::addHungWrite);
     events.recordProgress(isConnected, this::areAllTasksRunning);
-    lateWindows.addAdmissionLag(diagnostician.computeAdmissionLagP99Ms(loop.getWallTimeMs()));
+    long nowMs = loop.getWallTimeMs();
+    Long delayMs = diagnostician.computeDelayMs(nowMs);
+    lateWindows.addDelay(Objects.requireNonNullElse(delayMs, 0L), this::areAllTasksRunning, nowMs);
+    lateWindows.addAdmissionLag(diagnostician.computeAdmissionLagP99Ms(nowMs));
     lateWindows
-        .advanceTime(loop.getWallTimeMs())
+        .advanceTime(nowMs)
         .ifPresent(window -> timeline.addEvent(Event.LATE, window.describeDiagnosis()));
     events.recordPlan(plan);
-    long nowMs = loop.getWallTimeMs();
     timeline.addSample(
         sampler.takeSample(
             plan,
             diagnostician.estimateOfferedRate(nowMs),
-            diagnostician.computeDelayMs(nowMs),
+            delayMs,
             diagnostician.findOldestRecord(nowMs).isPresent()));
   }
 
@@ -216,6 +222,8 @@ final class Monitor {
         new Health.Symptoms(
             state.getCatalog().describeBlockedSinks(),
             events.findRecentFailure(),
+            status.tasks().recovering() > 0
+                && areAllTasksOwned(route -> isRunning(route) || reports.isArriving(route)),
             reports.listOverloadedWorkers(),
             Math.max(Objects.requireNonNullElse(clientP99Ms, 0), lateWindows.computeOpenP99Ms()),
             latencyLimit.toMillis());
@@ -249,7 +257,7 @@ final class Monitor {
         descriptor.stageNames(),
         descriptor.isSource(),
         descriptor.shardCount(),
-        sumRates(measurements, TaskReport::processedRecords),
+        Math.max(0, sumRates(measurements, TaskReport::countUnforwardedRecords)),
         sumRates(measurements, TaskReport::executionNanos) / 1e9,
         tasks.stream().mapToLong(TaskReport::backlogRecords).sum(),
         (int) tasks.stream().filter(TaskReport::isBackpressured).count(),

@@ -40,7 +40,9 @@ final class Reports {
       latestByTask.put(task.task(), task);
       taskLoads.put(
           task.task(), task.executionNanos() / Math.max(1, (double) report.intervalNanos()));
-      migrationTargets.remove(task.task(), worker);
+      if (task.phase() != TaskReport.Phase.RECOVERING) {
+        migrationTargets.remove(task.task(), worker);
+      }
     }
     throttledBatches += report.throttledBatches();
     discardedRecords += report.discardedRecords();
@@ -119,9 +121,12 @@ final class Reports {
    */
   @Nullable TaskReport getLatestTaskReport(Route route) {
     TaskReport report = getTaskReport(route);
-    return report == null && route.owner().equals(migrationTargets.get(route.task()))
-        ? latestByTask.get(route.task())
-        : report;
+    return report == null && isArriving(route) ? latestByTask.get(route.task()) : report;
+  }
+
+  /** Returns whether the task has moved to the route's owner, and has not run there yet. */
+  boolean isArriving(Route route) {
+    return route.owner().equals(migrationTargets.get(route.task()));
   }
 
   void recordMigration(TaskId task, Incarnation target) {

@@ -15,6 +15,7 @@ import dev.ebb.coordinator.diagnosis.Diagnosis;
 import dev.ebb.coordinator.latency.LateWindow;
 import dev.ebb.coordinator.state.ClusterState;
 import dev.ebb.coordinator.state.DeploymentState;
+import dev.ebb.planner.Explanation;
 import dev.ebb.planner.Plan;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -33,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 /** Summarizes the replicated state and the leader's knowledge as one {@link ClusterStatus}. */
 final class StatusBuilder {
   private static final int MAX_WAIT_COUNT = 50;
+  private static final double MIN_CATCH_UP_FACTOR = 1.3;
 
   private final ClusterState state;
   private final @Nullable NodeId leader;
@@ -208,10 +210,13 @@ final class StatusBuilder {
         descriptor.dataDirectory(),
         descriptor.getMainAddress().toString(),
         member.getNodeId().equals(leader),
-        report == null
-            ? 0
-            : (double) report.busyNanos()
-                / Math.max(1, report.intervalNanos() * report.coreCount()));
+        report == null ? 0 : computeLoad(report));
+  }
+
+  /** A report has the whole of a long turn of the loop, even if that began before its interval. */
+  private static double computeLoad(WorkerReport report) {
+    return Math.min(
+        1, (double) report.busyNanos() / Math.max(1, report.intervalNanos() * report.coreCount()));
   }
 
   private String describeState(Member member) {
@@ -238,10 +243,30 @@ final class StatusBuilder {
     return recordCount * 1e9 / Math.max(1, report.intervalNanos());
   }
 
+  /** The planner takes the catch-up after a long backlog for the rate, and so speeds it up. */
+  private static String describeReason(Plan plan, Diagnosis diagnosis) {
+    if (diagnosis.keyLimit() != null) {
+      return diagnosis.keyLimit();
+    }
+    Explanation explanation = plan.explanation();
+    boolean includesCatchUp =
+        explanation != null
+            && diagnosis.oldestRecord() != null
+            && diagnosis.offeredRate() > 0
+            && explanation.inputRate() > MIN_CATCH_UP_FACTOR * diagnosis.offeredRate();
+    return includesCatchUp
+        ? String.format(
+            Locale.ROOT,
+            "%s; the planned rate includes a backlog, and about %,.0f records/s are offered",
+            plan.reason(),
+            diagnosis.offeredRate())
+        : plan.reason();
+  }
+
   private static ClusterStatus.PlanSummary summarizePlan(Plan plan, Diagnosis diagnosis) {
     return new ClusterStatus.PlanSummary(
         plan.workerCount(),
-        Objects.requireNonNullElse(diagnosis.keyLimit(), plan.reason()),
+        describeReason(plan, diagnosis),
         plan.flushInterval().toNanos() / 1e6,
         plan.explanation());
   }

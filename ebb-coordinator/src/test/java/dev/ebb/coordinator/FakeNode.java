@@ -44,6 +44,7 @@ final class FakeNode implements ControlPlane.Listener {
   final Set<TaskId> outgoingTasks = new TreeSet<>();
   CoordinatorClient client;
   int coreCount = 1;
+  long extraBusyNanos;
   TaskReport.Phase taskPhase = TaskReport.Phase.RUNNING;
   long deadLettersPerTask;
   int maxOutgoingCount;
@@ -181,7 +182,7 @@ final class FakeNode implements ControlPlane.Listener {
       }
       writer.append(List.of(new LogPart(task.shard(), Bytes.encodeUtf8("input"))));
     }
-    long busyNanos = 1_000_000L * (1 + reports.size());
+    long busyNanos = 1_000_000L * (1 + reports.size()) + extraBusyNanos;
     client.sendReport(
         new WorkerReport(
             REPORT_INTERVAL.toNanos(),

@@ -75,6 +75,19 @@ class PlannerTest {
   }
 
   @Test
+  void namesTheCpuIfMoreWorkersWouldRelieveAnEvenOverload() {
+    var cluster = new SyntheticCluster(Workload.createHeavy(4), Platform.LOW_OVERHEAD, 3, 3, 1);
+    cluster.runAtRate(30, 10_000);
+
+    cluster.runAtRate(60, 100_000);
+
+    Explanation explanation = cluster.getPlan().explanation();
+    assertThat(explanation.bottleneck()).startsWith("the CPU of");
+    // Only the first chain's 4 tasks are costly, and each can use one worker.
+    assertThat(explanation.requiredWorkerCount()).isBetween(4, 6);
+  }
+
+  @Test
   void estimatesNothingBeforeItHasCosts() {
     assertThat(planner.estimateCapacity(1_000)).isEmpty();
   }

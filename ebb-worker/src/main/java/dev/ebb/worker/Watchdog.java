@@ -166,9 +166,7 @@ final class Watchdog implements AutoCloseable {
     if (cpuNanos > previousCpuNanos
         && timeSinceTick.compareTo(MIN_BUSY_TIME) >= 0
         && blockedTime.compareTo(MAX_BUSY_TIME) < 0) {
-      openSession()
-          .reportBlockingCall(
-              "its loop has been busy for %d s".formatted(Math.max(1, timeSinceTick.toSeconds())));
+      reportBusyLoop();
     }
   }
 
@@ -181,9 +179,21 @@ final class Watchdog implements AutoCloseable {
     } else {
       Speculation.abandonOverdue(blockedTime);
     }
+    reportBlockingCall("it has been in a speculative call");
+  }
+
+  /** A call that has only just begun does not explain why the loop has not ticked. */
+  private void reportBlockingCall(String description) {
+    if (blockedTime.toSeconds() == 0) {
+      reportBusyLoop();
+    } else {
+      openSession().reportBlockingCall(description + " for " + blockedTime.toSeconds() + " s");
+    }
+  }
+
+  private void reportBusyLoop() {
     openSession()
-        .reportBlockingCall(
-            "it has been in a speculative call for %d s".formatted(blockedTime.toSeconds()));
+        .reportBlockingCall("its loop has been busy for " + timeSinceTick.toMillis() + " ms");
   }
 
   private boolean hasFilledHeap() {
@@ -198,10 +208,7 @@ final class Watchdog implements AutoCloseable {
         recordTimeout.multipliedBy(guard.isRepeatingBlock() ? REPLAY_TIMEOUT_FACTOR : 1);
     boolean hasFilledHeap = !guard.isRepeatingBlock() && hasFilledHeap();
     if (blockedTime.compareTo(timeout) < 0 && !hasFilledHeap) {
-      openSession()
-          .reportBlockingCall(
-              "%s has been in %s for %d s"
-                  .formatted(turn.task(), describeCall(guard), blockedTime.toSeconds()));
+      reportBlockingCall(turn.task() + " has been in " + describeCall(guard));
       return;
     }
     StackTraceElement[] stack = turn.stackSampler().get();
@@ -235,9 +242,7 @@ final class Watchdog implements AutoCloseable {
   private void checkCandidate(Candidate next) {
     String subject = "version " + next.deployment().getVersion();
     if (blockedTime.compareTo(recordTimeout) < 0) {
-      openSession()
-          .reportBlockingCall(
-              "it has been testing %s for %d s".formatted(subject, blockedTime.toSeconds()));
+      reportBlockingCall("it has been testing " + subject);
     } else {
       String error = "refuses " + subject + ": a recent record " + describeTimeout(recordTimeout);
       new Exit("this node " + error)

@@ -249,6 +249,23 @@ class FaultyCodeTest {
   }
 
   @Test
+  void statesTheDurationOfAShortBlockingCall() {
+    var waits = new ArrayList<String>();
+    startCluster(
+        createPipeline(
+            (number, _) -> {
+              if (number == 500) {
+                cluster.blockRunningWorker(Duration.ofMillis(700));
+                waits.addAll(cluster.findStatus().orElseThrow().waits());
+              }
+            }));
+
+    cluster.waitUntil("the call has ended", () -> client.getNextNumber() > 700);
+
+    assertThat(waits).singleElement().asString().matches(".* is blocked: .* for [1-9]\\d+ ms");
+  }
+
+  @Test
   void migratesATaskWhoseCombineBufferExceedsTheLargestMessage() {
     var pipeline = new Pipeline();
     readNumbers(pipeline)

@@ -62,7 +62,8 @@ class KeyRightsIT {
     ebb.startCluster(
         0, "--pipeline=customers", "--jar=customers.jar", "--credentials=credentials/node");
     url = URI.create(ebb.getUrlOption().replace("--url=http:", "https:"));
-    Map<String, Object> settings = new Credentials(getUserDirectory("producer")).readKafkaSettings();
+    Map<String, Object> settings =
+        new Credentials(getUserDirectory("producer")).readKafkaSettings();
     settings.put("bootstrap.servers", ebb.getBootstrapAddress());
     var producer = new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer());
     try {
@@ -101,7 +102,9 @@ class KeyRightsIT {
   private String readMonitorsViews() throws Exception {
     var text = new StringBuilder();
     for (String path :
-        new String[] {"/status", "/overview", "/metrics", "/dead-letter-examples", getHistoryPath()}) {
+        new String[] {
+          "/status", "/overview", "/metrics", "/dead-letter-examples", getHistoryPath()
+        }) {
       text.append(fetchText("monitor", path));
     }
     assertThat(text).doesNotContain("secret-");

@@ -255,7 +255,9 @@ class OperationsIT {
             .replaceFirst("\"dead_letter_count\":0", "\"dead_letter_count\":75")
             .replace(
                 "\"dead_letter_groups\":[",
-                "\"dead_letter_groups\":[{" + group + ",\"count\":75,\"replay_command\":\"ebb x\"}");
+                "\"dead_letter_groups\":[{"
+                    + group
+                    + ",\"count\":75,\"replay_command\":\"ebb x\"}");
     String example = isPending ? "{" + group + ",\"time_ms\":1,\"message\":\"m\"}" : "";
     String examples = "{\"at_end\":true,\"examples\":[" + example + "]}";
 
@@ -306,12 +308,16 @@ class OperationsIT {
   }
 
   private static List<Long> listSampleTimesMs(JsonNode history) {
-    return history.path("samples").valueStream().map(each -> each.path("time_ms").asLong()).toList();
+    return history
+        .path("samples")
+        .valueStream()
+        .map(each -> each.path("time_ms").asLong())
+        .toList();
   }
 
   /** Renders the dashboard with {@code responsesByPath} as its data, and runs {@code script}. */
-  private static String renderWithResponses(
-      Map<String, String> responsesByPath, String script) throws Exception {
+  private static String renderWithResponses(Map<String, String> responsesByPath, String script)
+      throws Exception {
     HttpServer proxy = startProxy(responsesByPath, SCRIPT_TEMPLATE.formatted(script));
     try {
       return Browser.renderPage(directory, "http://127.0.0.1:" + proxy.getAddress().getPort());

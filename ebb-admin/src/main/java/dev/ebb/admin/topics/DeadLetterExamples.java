@@ -24,8 +24,9 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds a pending example for each stage and error type in the dead-letter topic. A request reads at most
- * two pages: one after those of the earlier requests, and the latest records of each partition.
+ * Finds a pending example for each stage and error type in the dead-letter topic. A request reads
+ * at most two pages: one after those of the earlier requests, and the latest records of each
+ * partition.
  */
 public final class DeadLetterExamples {
   public static final String PATH = "/dead-letter-examples";

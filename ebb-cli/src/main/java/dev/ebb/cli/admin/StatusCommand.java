@@ -130,15 +130,15 @@ public final class StatusCommand implements Callable<Integer> {
   }
 
   /** The status must not depend on the right to consume, or on the topic's tasks. */
-  private static DeadLetterExamples.Page fetchExamples(
-      AdminClient client, ClusterStatus status) throws InterruptedException {
+  private static DeadLetterExamples.Page fetchExamples(AdminClient client, ClusterStatus status)
+      throws InterruptedException {
     var unknown = new DeadLetterExamples.Page(List.of(), /* atEnd= */ false);
     if (status.diagnosis().deadLetterGroups().isEmpty() || !status.isReady()) {
       return unknown;
     }
     try {
-      return Json.MAPPER
-          .treeToValue(client.getJson(DeadLetterExamples.PATH), DeadLetterExamples.Page.class);
+      return Json.MAPPER.treeToValue(
+          client.getJson(DeadLetterExamples.PATH), DeadLetterExamples.Page.class);
     } catch (IOException failure) {
       System.out.println("  no examples: " + failure.getMessage());
       return unknown;

@@ -71,7 +71,8 @@ final class RecentReports {
     for (TaskReport task : report.tasks()) {
       totalsByChain.merge(
           task.task().chain(),
-          new ChainTotals(task.ingressRecords(), task.countUnforwardedRecords(), task.executionNanos()),
+          new ChainTotals(
+              task.ingressRecords(), task.countUnforwardedRecords(), task.executionNanos()),
           ChainTotals::add);
     }
     return totalsByChain;

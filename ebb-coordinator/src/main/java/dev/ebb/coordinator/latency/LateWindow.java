@@ -25,16 +25,29 @@ public record LateWindow(
     String cause,
     Map<String, Long> waitsMs,
     Map<String, Long> stallsMs) {
+  static final String SLOW_PRODUCER = "slow_producer";
+  static final String SLOW_ACKNOWLEDGEMENT = "slow_acknowledgement";
+
+  private static final Map<String, String> ADVICE_BY_CAUSE =
+      Map.of(
+          SLOW_ACKNOWLEDGEMENT,
+          "; advice: producers wait for their earlier requests, so set"
+              + " max.in.flight.requests.per.connection to 5, or use more producers",
+          SLOW_PRODUCER,
+          "; advice: set the producers' max.in.flight.requests.per.connection to 5, lower their"
+              + " linger.ms, or check their CPU and network");
+
   /** Returns one line with everything but the time. */
   public String describeDiagnosis() {
-    return "p99 %d ms: %s on node-%d, cause %s%s%s"
+    return "p99 %d ms: %s on node-%d, cause %s%s%s%s"
         .formatted(
             latencyP99Ms,
             longestWait,
             node,
             cause,
             describeTimes("waits", waitsMs),
-            describeTimes("stalls", stallsMs));
+            describeTimes("stalls", stallsMs),
+            ADVICE_BY_CAUSE.getOrDefault(cause, ""));
   }
 
   /** Lists the positive times, the longest first. */

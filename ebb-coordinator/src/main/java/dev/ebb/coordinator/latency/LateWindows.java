@@ -3,6 +3,7 @@ package dev.ebb.coordinator.latency;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.control.WorkerReport;
 import dev.ebb.cluster.control.WorkerReport.LatencyCount;
+import dev.ebb.cluster.trace.Stall;
 import dev.ebb.cluster.trace.Trace;
 import dev.ebb.cluster.trace.WaitKind;
 import java.time.Duration;
@@ -19,6 +20,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -29,6 +31,10 @@ public final class LateWindows {
   private static final Logger LOG = LoggerFactory.getLogger(LateWindows.class);
   private static final long WINDOW_MS = 10_000;
   private static final int MAX_RETAINED_COUNT = 12;
+  private static final String FAILOVER = "failover";
+
+  /** The clients of a moved partition take up to this long to reach its next owner. */
+  private static final long MAX_REDIRECT_MS = 2000;
 
   /** The waits of a record whose task has no owner that serves it. */
   private static final Set<WaitKind> WAITS_FOR_OWNER =
@@ -47,21 +53,30 @@ public final class LateWindows {
 
   private long windowIndex;
   private long admissionLagMs;
-  private @Nullable NodeId failedNode;
-  private @Nullable NodeId failedReplica;
-  private long failureWindowIndex;
+  private long timeMs;
+  private long longestDelayMs;
+  private long longestDelayStartMs;
+  private @Nullable Failover ownerFailover;
+  private @Nullable Failover replicaFailover;
+
+  /** The p99 of the latest window that no failure explains, or 0 if that was on time. */
+  private long previousDelayMs;
+
+  /** The lower of two such values, since one window may have the delay before a fencing. */
+  private long lastingDelayMs;
 
   public LateWindows(Duration latencyLimit, long nowMs) {
     limitMs = latencyLimit.toMillis();
     windowIndex = nowMs / WINDOW_MS;
+    timeMs = nowMs;
   }
 
   public void addReport(NodeId node, WorkerReport report) {
-    report
-        .outputLatencies()
-        .forEach(
-            count ->
-                outputCountsByLatency.merge(count.latencyMs(), count.recordCount(), Long::sum));
+    for (LatencyCount count : report.outputLatencies()) {
+      outputCountsByLatency.merge(count.latencyMs(), count.recordCount(), Long::sum);
+      updateLongestDelay(count.latencyMs());
+    }
+    report.traces().traces().forEach(trace -> updateLongestDelay(trace.getDurationMs()));
     traces.addAll(report.traces().traces());
     getStalls(node).addReport(report);
     latestReports.put(node, report);
@@ -69,19 +84,25 @@ public final class LateWindows {
 
   /** Reports that {@code node} was fenced while it had tasks. */
   public void addFailure(NodeId node) {
-    failedNode = node;
-    failureWindowIndex = windowIndex;
+    ownerFailover = new Failover(node, timeMs, lastingDelayMs, limitMs);
   }
 
   /** Reports that {@code node} was fenced while it had no tasks, so that only commits waited. */
   public void addReplicaFailure(NodeId node) {
-    failedReplica = node;
-    failureWindowIndex = windowIndex;
+    replicaFailover = new Failover(node, timeMs, lastingDelayMs, limitMs);
   }
 
   /** Reports how long records have waited outside the workers, where no trace follows them. */
   public void addAdmissionLag(long p99Ms) {
     admissionLagMs = Math.max(admissionLagMs, p99Ms);
+    updateLongestDelay(p99Ms);
+  }
+
+  /** Reports the delay that clients see now, which shows when a failover has ended. */
+  public void addDelay(long delayMs, BooleanSupplier areAllTasksRunning, long nowMs) {
+    timeMs = nowMs;
+    Stream.concat(Stream.ofNullable(ownerFailover), Stream.ofNullable(replicaFailover))
+        .forEach(failover -> failover.addDelay(delayMs, areAllTasksRunning, nowMs));
   }
 
   /** Reports that a write of {@code node} has been in progress for the whole last second. */
@@ -113,16 +134,12 @@ public final class LateWindows {
     Optional<LateWindow> window = diagnoseWindow();
     window.ifPresent(this::retainWindow);
     windowIndex = nowMs / WINDOW_MS;
-    // Producers may wait for a failed node for several windows.
-    boolean awaitsFailedNode =
-        admissionLagMs > 0
-            && window
-                .filter(late -> late.longestWait().equals(WaitKind.PRODUCER.getLabel()))
-                .isPresent();
-    if (windowIndex > failureWindowIndex + 1 && !awaitsFailedNode) {
-      failedNode = null;
-      failedReplica = null;
+    if (window.filter(late -> late.cause().equals(FAILOVER)).isEmpty()) {
+      long delayMs = window.map(LateWindow::latencyP99Ms).orElse(0L);
+      lastingDelayMs = Math.min(previousDelayMs, delayMs);
+      previousDelayMs = delayMs;
     }
+    longestDelayMs = 0;
     admissionLagMs = 0;
     outputCountsByLatency.clear();
     traces.clear();
@@ -135,6 +152,20 @@ public final class LateWindows {
   /** Returns the latest late windows, oldest first. */
   public List<LateWindow> listWindows() {
     return List.copyOf(lateWindows);
+  }
+
+  private void updateLongestDelay(long delayMs) {
+    if (delayMs >= longestDelayMs) {
+      longestDelayMs = delayMs;
+      longestDelayStartMs = timeMs - delayMs;
+    }
+  }
+
+  /** Returns the node of {@code failover} if that explains this window's longest delay. */
+  private @Nullable NodeId findFailedNode(@Nullable Failover failover) {
+    return failover != null && failover.explainsDelay(longestDelayStartMs)
+        ? failover.getNode()
+        : null;
   }
 
   private void retainWindow(LateWindow window) {
@@ -158,6 +189,7 @@ public final class LateWindows {
     if (p99Ms <= limitMs) {
       return Optional.empty();
     }
+    NodeId failedNode = findFailedNode(ownerFailover);
     boolean isUnadmitted = admissionLagMs > 2 * Math.max(internalP99Ms, tracedP99Ms);
     if (isUnadmitted && failedNode != null) {
       String wait = WaitKind.PRODUCER.getLabel();
@@ -167,7 +199,7 @@ public final class LateWindows {
               p99Ms,
               wait,
               failedNode.value(),
-              "failover",
+              FAILOVER,
               Map.of(wait, p99Ms),
               Map.of()));
     }
@@ -183,7 +215,11 @@ public final class LateWindows {
                 .filter(trace -> trace.getDurationMs() >= Math.min(limitMs, tracedP99Ms))
                 .toList());
     // A cluster that is late by itself throttles its producers, whose wait is then only an effect.
-    boolean isThrottling = internalP99Ms > limitMs && failedNode == null;
+    // If they still have a backlog once it is on time, no other wait explains anything.
+    long producerMs = waits.getWaitMs(WaitKind.PRODUCER);
+    boolean hasOnlyBacklog =
+        producerMs > NodeStalls.MIN_BACKLOG_MS && waits.sumWaitsMs() - producerMs <= limitMs;
+    boolean isThrottling = internalP99Ms > limitMs && failedNode == null && !hasOnlyBacklog;
     WaitKind kind = waits.findLongestWait(each -> each != WaitKind.PRODUCER || !isThrottling);
     Cause cause = findCause(kind, waits);
     return Optional.of(
@@ -205,9 +241,10 @@ public final class LateWindows {
             Comparator.comparing((NodeId each) -> findQueueStall(each, p99Ms).isPresent())
                 .thenComparingLong(each -> getStalls(each).getSaturatedMs())
                 .thenComparingLong(each -> getStalls(each).getMaxLatencyMs()));
+    NodeId failedNode = findFailedNode(ownerFailover);
     Cause cause =
         failedNode != null
-            ? new Cause(failedNode, "failover")
+            ? new Cause(failedNode, FAILOVER)
             : new Cause(node, findQueueStall(node, p99Ms).orElse("unknown"));
     return new LateWindow(
         (windowIndex + 1) * WINDOW_MS,
@@ -225,25 +262,26 @@ public final class LateWindows {
 
   private Cause findCause(WaitKind kind, WaitBreakdown waits) {
     long waitMs = waits.getWaitMs(kind);
+    NodeId node = waits.findNode(kind);
+    NodeId failed = findFailedNode(ownerFailover);
+    if (failed == null && (kind == WaitKind.COMMIT || kind == WaitKind.HANDOFF)) {
+      failed = findFailedNode(replicaFailover);
+    }
+    // Traces name the successors of a failed node, and its work causes all their stalls but one.
+    if (failed != null
+        && !getStalls(node).findStall(kind, waitMs).equals(Optional.of(Stall.DISK.getLabel()))) {
+      return new Cause(failed, FAILOVER);
+    }
     if (WAITS_FOR_OWNER.contains(kind)) {
-      if (failedNode != null) {
-        return new Cause(failedNode, "failover");
-      }
       NodeId source =
           Collections.max(
               stallsByNode.keySet(),
-              Comparator.comparingLong(node -> getStalls(node).getMigrationPauseMs()));
-      if (NodeStalls.explainsWait(getStalls(source).getMigrationPauseMs(), waitMs)) {
+              Comparator.comparingLong(each -> getStalls(each).getMigrationPauseMs()));
+      long pauseMs = getStalls(source).getMigrationPauseMs();
+      if (NodeStalls.explainsWait(pauseMs, waits.sumWaitsMs())
+          && waitMs <= pauseMs + MAX_REDIRECT_MS) {
         return new Cause(source, "migration");
       }
-    }
-    NodeId node = waits.findNode(kind);
-    NodeId failed = failedNode != null ? failedNode : failedReplica;
-    // A commit's trace names the replica that replaced the failed one.
-    if (failed != null
-        && (kind == WaitKind.COMMIT || kind == WaitKind.HANDOFF)
-        && getStalls(node).findStall(kind, waitMs).isEmpty()) {
-      return new Cause(failed, "failover");
     }
     // A handoff also waits if its receiver has backpressure from an overloaded worker.
     if (kind == WaitKind.HANDOFF && getStalls(node).findStall(kind, waitMs).isEmpty()) {

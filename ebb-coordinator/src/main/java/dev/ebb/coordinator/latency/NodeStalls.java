@@ -12,6 +12,9 @@ import java.util.Optional;
 
 /** The stalls in one node's reports during a window. */
 final class NodeStalls {
+  /** A producer whose records wait for longer has more than its next requests can take. */
+  static final long MIN_BACKLOG_MS = 1000;
+
   /** A stall explains a wait if it exceeds this share of it. */
   private static final double MIN_SHARE = 0.4;
 
@@ -24,6 +27,7 @@ final class NodeStalls {
   private long migrationPauseMs;
   private long saturatedMs;
   private long maxLatencyMs;
+  private boolean hasDelayedProducers;
 
   static boolean explainsWait(long stallMs, long waitMs) {
     return stallMs > MIN_SHARE * (double) Math.min(waitMs, REPORT_INTERVAL_MS);
@@ -55,6 +59,7 @@ final class NodeStalls {
       maxLatencyMs = Math.max(maxLatencyMs, count.latencyMs());
     }
     saturatedMs = Math.max(saturatedMs, report.saturatedNanos() / 1_000_000);
+    hasDelayedProducers |= report.throttledBatches() > 0;
   }
 
   /** A report has only the writes that have returned. */
@@ -85,7 +90,7 @@ final class NodeStalls {
   /** Returns what explains a wait of {@code waitMs} for this node best. */
   String findCause(WaitKind kind, long waitMs) {
     return switch (kind) {
-      case PRODUCER -> "slow_producer";
+      case PRODUCER -> findProducerCause(waitMs);
       case CONSUMER -> "slow_consumer";
       case STATE_READ -> Stall.COLD_STATE.getLabel();
       case FLUSH -> findStall(kind, waitMs).orElse("flush_interval");
@@ -106,6 +111,15 @@ final class NodeStalls {
         .max(Map.Entry.comparingByValue())
         .map(Map.Entry::getKey)
         .or(() -> Optional.of("overload").filter(_ -> explainsWait(saturatedMs, waitMs)));
+  }
+
+  /** A producer limits its requests in flight, so it waits whenever this node answers late. */
+  private String findProducerCause(long waitMs) {
+    if (!hasDelayedProducers) {
+      return LateWindow.SLOW_PRODUCER;
+    }
+    return findStall(WaitKind.PRODUCER, waitMs)
+        .orElse(waitMs > MIN_BACKLOG_MS ? "backlog" : LateWindow.SLOW_ACKNOWLEDGEMENT);
   }
 
   private String describeStage() {

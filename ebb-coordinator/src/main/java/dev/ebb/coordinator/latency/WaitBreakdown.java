@@ -49,6 +49,10 @@ final class WaitBreakdown {
     return Math.round(waitsMs.getOrDefault(kind, 0.0));
   }
 
+  long sumWaitsMs() {
+    return waitsMs.keySet().stream().mapToLong(this::getWaitMs).sum();
+  }
+
   Map<String, Long> getWaitsByLabel() {
     var byLabel = new LinkedHashMap<String, Long>();
     waitsMs.keySet().forEach(kind -> byLabel.put(kind.getLabel(), getWaitMs(kind)));

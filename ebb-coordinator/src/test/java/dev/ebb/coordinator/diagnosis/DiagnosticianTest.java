@@ -329,7 +329,9 @@ class DiagnosticianTest {
             0,
             false,
             0);
-    var traces = new TraceReport(List.of(), Map.of(), Map.of(), Map.of(), List.of(diagnostics), disconnectedTasks);
+    var traces =
+        new TraceReport(
+            List.of(), Map.of(), Map.of(), Map.of(), List.of(diagnostics), disconnectedTasks);
     diagnostician.addReport(
         new NodeId(1),
         new WorkerReport(

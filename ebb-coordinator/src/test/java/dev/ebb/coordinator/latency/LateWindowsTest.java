@@ -138,15 +138,139 @@ class LateWindowsTest {
     assertThat(endWindow()).contains("handoff on node-3, cause overload;");
   }
 
+  @Test
+  void namesAnOverloadThatBeginsAfterAFailoverHasEnded() {
+    windows.addFailure(FAULTY);
+    addDelays(1, 2, 2000);
+    addDelays(3, 10, 100);
+    reportTrace(50, new Span(WaitKind.HANDOFF, OTHER, HEALTHY, 3000));
+    addReport(OTHER, TraceReport.EMPTY, Duration.ofSeconds(1).toNanos());
+
+    assertThat(endWindow()).contains("handoff on node-2, cause overload;");
+  }
+
+  @Test
+  void namesTheFailureBehindTheOverloadOfItsSuccessor() {
+    windows.addFailure(FAULTY);
+    reportTrace(50, new Span(WaitKind.QUEUE, OTHER, OTHER, 900));
+    addReport(OTHER, TraceReport.EMPTY, Duration.ofSeconds(1).toNanos());
+
+    assertThat(endWindow()).contains("queue on node-3, cause failover;");
+  }
+
+  @Test
+  void namesTheFailureUntilItsBacklogIsProcessed() {
+    windows.addFailure(FAULTY);
+    addDelays(1, 35, 2000);
+    reportTrace(50, new Span(WaitKind.QUEUE, OTHER, OTHER, 2000));
+
+    assertThat(windows.advanceTime(40_000).orElseThrow().cause()).isEqualTo("failover");
+  }
+
+  @Test
+  void namesTheFailureForARecordThatHasWaitedSinceIt() {
+    windows.addFailure(FAULTY);
+    addDelays(1, 30, 100);
+    reportTrace(50, new Span(WaitKind.PRODUCER, OTHER, OTHER, 31_000));
+
+    assertThat(windows.advanceTime(40_000).orElseThrow().cause()).isEqualTo("failover");
+  }
+
+  @Test
+  void blamesNoFailureForADelayThatPrecededIt() {
+    for (int second = 0; second < 50; second++) {
+      if (second == 25) {
+        windows.addFailure(FAULTY);
+      }
+      reportTrace(50, new Span(WaitKind.HANDOFF, OTHER, HEALTHY, 60_000));
+      addReport(OTHER, TraceReport.EMPTY, Duration.ofSeconds(1).toNanos());
+      addDelays(second + 1, second + 1, 60_000);
+    }
+
+    assertThat(windows.listWindows()).map(LateWindow::cause).containsOnly("overload");
+  }
+
+  @Test
+  void namesTheAcknowledgementsThatAProducerHasWaitedFor() {
+    reportTrace(50, new Span(WaitKind.PRODUCER, OTHER, OTHER, 400));
+    addThrottlingReport(OTHER, /* latencyMs= */ 100, List.of());
+
+    assertThat(endWindow())
+        .contains(
+            "producer on node-2, cause slow_acknowledgement;",
+            "max.in.flight.requests.per.connection");
+  }
+
+  @Test
+  void namesTheSettingsOfASlowProducer() {
+    reportTrace(50, new Span(WaitKind.PRODUCER, OTHER, OTHER, 400));
+
+    assertThat(endWindow())
+        .contains("cause slow_producer;", "max.in.flight.requests.per.connection", "linger.ms");
+  }
+
+  @Test
+  void blamesNoShortPauseOfAMigrationForALongBacklog() {
+    reportTrace(
+        50,
+        new Span(WaitKind.PRODUCER, OTHER, OTHER, 8000),
+        new Span(WaitKind.HANDOFF, HEALTHY, OTHER, 60));
+    addThrottlingReport(OTHER, /* latencyMs= */ 400, List.of(450));
+
+    assertThat(endWindow()).contains("producer on node-2, cause backlog;");
+  }
+
+  @Test
+  void namesAMigrationWhosePauseIsMostOfTheDelay() {
+    reportTrace(50, new Span(WaitKind.PRODUCER, OTHER, OTHER, 600));
+    addThrottlingReport(FAULTY, /* latencyMs= */ 100, List.of(450));
+
+    assertThat(endWindow()).contains("producer on node-3, cause migration;");
+  }
+
+  /** Passes the seconds from {@code firstSecond} to {@code lastSecond}, while all tasks run. */
+  private void addDelays(int firstSecond, int lastSecond, long delayMs) {
+    for (long second = firstSecond; second <= lastSecond; second++) {
+      windows.addDelay(delayMs, () -> true, 1000 * second - 1);
+      windows.advanceTime(1000 * second - 1);
+    }
+  }
+
+  private void addThrottlingReport(NodeId node, int latencyMs, List<Integer> migrationPausesMs) {
+    windows.addReport(
+        node,
+        new WorkerReport(
+            0,
+            1,
+            0,
+            0,
+            CpuTime.ofLoop(0),
+            0,
+            0,
+            0,
+            0,
+            0,
+            /* throttledBatches= */ 10,
+            0,
+            List.of(new WorkerReport.LatencyCount(latencyMs, 1000)),
+            migrationPausesMs,
+            List.of(),
+            TraceReport.EMPTY));
+  }
+
   private String endWindow() {
     return windows.advanceTime(10_000).orElseThrow().describeDiagnosis();
   }
 
-  private void reportTrace(long weight, Span span) {
+  private void reportTrace(long weight, Span... spans) {
     addReport(
         HEALTHY,
         new TraceReport(
-            List.of(new Trace(weight, 0, List.of(span))), Map.of(), Map.of(), Map.of(), List.of()));
+            List.of(new Trace(weight, 0, List.of(spans))),
+            Map.of(),
+            Map.of(),
+            Map.of(),
+            List.of()));
   }
 
   private void reportStalls(Map<Stall, Long> stallsMs) {

@@ -53,8 +53,9 @@ final class Explainer {
     String need =
         String.format(
             Locale.ROOT,
-            "%,.0f records/s%s need about %s at the target load of %d%%",
+            "%,.0f records/s%s%s need about %s at the target load of %d%%",
             forecast.sizingRate(),
+            forecast.cause().equals(Forecast.TASK_LIMIT) ? " (" + Forecast.TASK_LIMIT + ")" : "",
             describeExtraWork(solution.placement()),
             formatWorkers(requiredCount),
             toPercent(solution.placement().getModel().getTargetLoad()));
@@ -86,15 +87,16 @@ final class Explainer {
       boolean isInformed) {
     Placement planned = placement.copyAtRate(forecast.sizingRate());
     boolean hasOneFewer = isInformed && countMinBins(planned) < planned.countBins();
+    int requiredCount = isInformed ? countRequiredWorkers(planned) : 0;
     return new Explanation(
         forecast.currentRate(),
         forecast.sizingRate(),
         placement.getModel().getTargetLoad(),
-        isInformed ? countRequiredWorkers(planned) : 0,
+        requiredCount,
         hasOneFewer
             ? Candidates.packWorkers(planned, planned.countBins() - 1).predictPeakLoad()
             : null,
-        describeBottleneck(estimate, placement),
+        describeBottleneck(estimate, placement, requiredCount > placement.countBins()),
         patternPeriodSeconds,
         placement.getModel().getCosts(),
         placement.getModel().getChains().stream().map(ChainProfile::getName).toList(),
@@ -196,13 +198,14 @@ final class Explainer {
   }
 
   /** Returns what is closest to its limit. */
-  private static String describeBottleneck(Estimate estimate, Placement placement) {
+  private static String describeBottleneck(
+      Estimate estimate, Placement placement, boolean lacksWorkers) {
     Demand demand = estimate.demand();
     if (placement.countBins() == 0) {
       return "there is no worker";
-    } else if (placement.hasHotTask()) {
+    } else if (!lacksWorkers && placement.hasHotTask()) {
       return describeHottestTask(placement);
-    } else if (demand != null && demand.isThrottled() && !demand.isSaturated()) {
+    } else if (!lacksWorkers && demand != null && demand.isThrottled() && !demand.isSaturated()) {
       return "producers wait although no worker is saturated; more workers cannot help";
     }
     Bin busiest =
@@ -269,10 +272,14 @@ final class Explainer {
     double meanLoad = placement.predictMeanLoad();
     double meanWork = placement.computeMeanWork();
     double room = Math.max(0, placement.getModel().getTargetLoad() - (meanLoad - meanWork));
+    double workerRoom = room * placement.sumSpeeds() / placement.countBins();
+    // A task cannot use more than one worker.
+    double workerCount =
+        placement.getTasks().stream()
+            .mapToDouble(task -> Math.min(1, placement.getModel().computeWork(task) / workerRoom))
+            .sum();
     return Math.clamp(
-        Math.max(
-            (long) Math.ceil(placement.countBins() * meanWork / room),
-            countStorageWorkers(placement)),
+        Math.max((long) Math.ceil(workerCount), countStorageWorkers(placement)),
         1,
         placement.getTasks().size());
   }

@@ -19,6 +19,8 @@ public record Forecast(
     double keptRate,
     Trend trend,
     String cause) {
+  /** The {@code cause} of a rate that is lower than the demand. */
+  public static final String TASK_LIMIT = "the limit of the busiest task";
 
   /** How far {@code sizingRate} can be trusted. */
   public enum Trend {
@@ -37,6 +39,6 @@ public record Forecast(
         Math.min(stepRate, maxRate),
         Math.min(keptRate, maxRate),
         trend,
-        sizingRate <= maxRate ? cause : "the limit of the busiest task");
+        sizingRate <= maxRate ? cause : TASK_LIMIT);
   }
 }

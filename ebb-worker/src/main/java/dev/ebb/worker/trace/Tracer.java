@@ -105,7 +105,12 @@ public final class Tracer {
     commitMsByReplica.replaceAll((_, totalMs) -> totalMs / commitCount);
     var report =
         new TraceReport(
-            sampleTraces(), stallsMs, stageNanos, commitMsByReplica, List.copyOf(diagnostics), takeDisconnectedTasks());
+            sampleTraces(),
+            stallsMs,
+            stageNanos,
+            commitMsByReplica,
+            List.copyOf(diagnostics),
+            takeDisconnectedTasks());
     unfetchedByTopic.values().removeIf(unfetched -> unfetched.removeExpired(loop.getWallTimeMs()));
     finishedTraces.clear();
     stageNanos = new TreeMap<>();
