@@ -29,6 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The responses follow the registry's API reference. No real registry has been tested. */
 class SchemaRegistryTest {
@@ -155,6 +156,21 @@ class SchemaRegistryTest {
         .hasMessageContaining("several versions");
     assertThatThrownBy(() -> format.readValue(createMessage(7, 2, 0, 6)))
         .isInstanceOf(DecodingException.class);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A value has only its id, so nothing shows that a rebuilt registry has reused that",
+      withExceptions = AssertionError.class)
+  void readsAnIdThatARebuiltRegistryHasAssignedAgain() {
+    Schema first = SchemaBuilder.record("Pair").fields().requiredInt("a").requiredInt("b").endRecord();
+    Schema second = SchemaBuilder.record("Pair").fields().requiredInt("b").requiredInt("a").endRecord();
+    Format<GenericRecord> format = Avro.createFormat(first, registry);
+    addSchema("/schemas/ids/1", first.toString());
+    GenericRecord expected = format.readValue(createMessage(1, 2, 4));
+    addSchema("/schemas/ids/1", second.toString());
+
+    assertThat(format.readValue(createMessage(1, 4, 2))).isEqualTo(expected);
   }
 
   @Test
