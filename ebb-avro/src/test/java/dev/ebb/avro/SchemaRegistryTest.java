@@ -163,8 +163,10 @@ class SchemaRegistryTest {
       value = "A value has only its id, so nothing shows that a rebuilt registry has reused that",
       withExceptions = AssertionError.class)
   void readsAnIdThatARebuiltRegistryHasAssignedAgain() {
-    Schema first = SchemaBuilder.record("Pair").fields().requiredInt("a").requiredInt("b").endRecord();
-    Schema second = SchemaBuilder.record("Pair").fields().requiredInt("b").requiredInt("a").endRecord();
+    Schema first =
+        SchemaBuilder.record("Pair").fields().requiredInt("a").requiredInt("b").endRecord();
+    Schema second =
+        SchemaBuilder.record("Pair").fields().requiredInt("b").requiredInt("a").endRecord();
     Format<GenericRecord> format = Avro.createFormat(first, registry);
     addSchema("/schemas/ids/1", first.toString());
     GenericRecord expected = format.readValue(createMessage(1, 2, 4));

@@ -21,7 +21,8 @@ public final class PipelineJars {
   }
 
   /** Also bundles the library of each of {@code bundledClasses}. */
-  static void buildJar(Path root, String className, String source, List<Class<?>> bundledClasses)
+  public static void buildJar(
+      Path root, String className, String source, List<Class<?>> bundledClasses)
       throws IOException {
     Path services = Files.createDirectories(root.resolve("META-INF/services"));
     Files.writeString(services.resolve(PipelineDefinition.class.getName()), className);
