@@ -316,3 +316,5 @@ Bursts of overlapping faults have no meaningful bound, so `--single-faults` inje
 with 6.2 s. All 28 events over 4.5 s were the HTTP client's: it chooses a random node for each attempt, and waited out two timeouts of 3 s. The bound now covers only the Kafka producers,
 so a slow relay of HTTP writes would pass.
 That was [undone later](../bugs/clients/http-write-missed-failover.md).
+
+A later run of one paused worker (seed 77, on four CPUs of an overloaded machine) failed with 5.15 s for a Kafka producer. The HTTP client had 3.2 s, and the fence came after 2.4 s. The cause was not sought, and the run was not repeated.
