@@ -46,6 +46,7 @@ public final class PipelineVersions {
   private final Set<Integer> unloadableVersions = ConcurrentHashMap.newKeySet();
   private final Set<Integer> abandonedVersions = new HashSet<>();
   private final Set<Integer> unrepeatableChains = new HashSet<>();
+  private final Set<Integer> versionsWithoutKeyCheck = new HashSet<>();
   private final int coreCount;
   private Deployment current;
   private Set<Integer> promptSenders;
@@ -136,6 +137,15 @@ public final class PipelineVersions {
 
   public boolean isUnrepeatable(int chain) {
     return unrepeatableChains.contains(chain);
+  }
+
+  /** Records that the check of a stopped task's keys was abandoned, and would be again. */
+  public void disableKeyCheck(int version) {
+    versionsWithoutKeyCheck.add(version);
+  }
+
+  public boolean mayCheckKeys(int version) {
+    return !versionsWithoutKeyCheck.contains(version);
   }
 
   /** Like {@link #findTopology}, for a version that no task of this worker needs to run. */

@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.IdentityHashMap;
 import java.util.function.IntFunction;
+import java.util.function.IntToLongFunction;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -37,14 +38,20 @@ final class HeldRecordSizes {
     sizes = null;
   }
 
-  /** The samples include the last record, whose call may have used up the turn. */
   long estimateBytes(int recordCount, IntFunction<Object> records, IntUnaryOperator edgeIds) {
+    return extrapolateBytes(
+        recordCount, index -> findSize(records.apply(index), edgeIds.applyAsInt(index)));
+  }
+
+  /** The last record counts only once: it may have ended the turn because it is unusually large. */
+  static long extrapolateBytes(int recordCount, IntToLongFunction sizeByIndex) {
     // An odd stride does not always fall on the same phase of alternating sizes.
     int stride = recordCount <= MAX_SAMPLE_COUNT ? 1 : (recordCount / MAX_SAMPLE_COUNT) | 1;
     long byteCount = (long) RECORD_OVERHEAD_BYTES * recordCount;
-    for (int index = recordCount - 1; index >= 0; index -= stride) {
-      byteCount +=
-          Math.min(stride, index + 1) * findSize(records.apply(index), edgeIds.applyAsInt(index));
+    int index = recordCount - 1;
+    for (int weight = 1; index >= 0; weight = Math.min(stride, index + 1)) {
+      byteCount += weight * sizeByIndex.applyAsLong(index);
+      index -= weight;
     }
     return byteCount;
   }

@@ -8,7 +8,8 @@ import java.util.function.BooleanSupplier;
 /**
  * Bounds the records that a worker's tasks hold between their turns, in the middle of their blocks.
  * One call may emit 128 MiB, and its task may then lose its turn or wait for the store. Beyond the
- * budget, one task at a time continues its block, and none begins one.
+ * budget, one task of each chain with such records continues its block, and none begins one. Other
+ * chains go on, since a holder can wait without a timeout, as for a schema registry.
  */
 final class BlockBudget {
   /** Smaller holdings are usual, and must not delay other tasks during an outage of the store. */
@@ -29,17 +30,19 @@ final class BlockBudget {
    * @param isRunnable whether the task could take a step if this budget allowed it
    * @param onRoom runs when a task whose step was refused may ask again
    */
-  Account openAccount(BooleanSupplier isRunnable, Runnable onRoom) {
-    return new Account(isRunnable, onRoom);
+  Account openAccount(int chain, BooleanSupplier isRunnable, Runnable onRoom) {
+    return new Account(chain, isRunnable, onRoom);
   }
 
   /** One task's block in progress. */
   final class Account {
+    private final int chain;
     private final BooleanSupplier isRunnable;
     private final Runnable onRoom;
     private long heldBytes;
 
-    private Account(BooleanSupplier isRunnable, Runnable onRoom) {
+    private Account(int chain, BooleanSupplier isRunnable, Runnable onRoom) {
+      this.chain = chain;
       this.isRunnable = isRunnable;
       this.onRoom = onRoom;
     }
@@ -50,7 +53,7 @@ final class BlockBudget {
 
     /** Returns whether the task, which is runnable otherwise, may take a step. */
     boolean requestStep(boolean isInBlock) {
-      if (totalBytes < maxBytes || (isInBlock && isNext())) {
+      if (totalBytes < maxBytes || isNext(isInBlock)) {
         return true;
       }
       waitingAccounts.add(this);
@@ -78,12 +81,15 @@ final class BlockBudget {
      * While the holders wait for reads, others continue, as they may have the memory that those
      * reads need. That ends at twice the budget, since each of them may grow.
      */
-    private boolean isNext() {
+    private boolean isNext(boolean isInBlock) {
       for (Account holder : holders) {
+        if (holder.chain != chain) {
+          continue;
+        }
         if (holder.equals(this)) {
           return true;
         }
-        if (totalBytes >= 2 * maxBytes || holder.isRunnable.getAsBoolean()) {
+        if (!isInBlock || totalBytes >= 2 * maxBytes || holder.isRunnable.getAsBoolean()) {
           return false;
         }
       }

@@ -84,7 +84,7 @@ final class SpillKeyCheck {
     }
     Topology topology = services.versions().findTopology(task.getVersion(), task.getCoreIndex());
     return topology != null
-            && topology.graph().mayReadAhead()
+            && services.versions().mayCheckKeys(task.getVersion())
             && FirstKeyCheck.supportsChain(task.getId(), topology)
         ? topology
         : null;
@@ -133,6 +133,10 @@ final class SpillKeyCheck {
           } else if (reader.offerBatch(executor) == 0 && reader.isAtEnd()) {
             verdict = Verdict.OWN_KEYS;
           }
+        }
+      } finally {
+        if (topology.graph().hasAbandonedCall()) {
+          services.versions().disableKeyCheck(task.getVersion());
         }
       }
       if (topology.graph().hasAbandonedCall()) {

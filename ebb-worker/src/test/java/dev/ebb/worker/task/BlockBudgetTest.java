@@ -10,8 +10,8 @@ class BlockBudgetTest {
   private final BlockBudget budget = new BlockBudget(MAX_BYTES);
   private boolean isFirstRunnable = true;
   private int wakeCount;
-  private final BlockBudget.Account first = budget.openAccount(() -> isFirstRunnable, () -> {});
-  private final BlockBudget.Account second = budget.openAccount(() -> true, () -> wakeCount++);
+  private final BlockBudget.Account first = budget.openAccount(0, () -> isFirstRunnable, () -> {});
+  private final BlockBudget.Account second = budget.openAccount(0, () -> true, () -> wakeCount++);
 
   @Test
   void continuesOnlyTheOldestBlockUntilItEnds() {
@@ -35,5 +35,19 @@ class BlockBudgetTest {
 
     second.setHeldBytes(MAX_BYTES);
     assertThat(second.requestStep(/* isInBlock= */ true)).isFalse();
+  }
+
+  @Test
+  void letsEachOtherChainRunOneBlockAtATime() {
+    BlockBudget.Account other = budget.openAccount(1, () -> true, () -> {});
+    BlockBudget.Account sibling = budget.openAccount(1, () -> true, () -> {});
+    first.setHeldBytes(3 * MAX_BYTES);
+
+    assertThat(other.requestStep(/* isInBlock= */ false)).isTrue();
+
+    other.setHeldBytes(MAX_BYTES);
+    assertThat(other.requestStep(/* isInBlock= */ true)).isTrue();
+    assertThat(sibling.requestStep(/* isInBlock= */ false)).isFalse();
+    assertThat(sibling.requestStep(/* isInBlock= */ true)).isFalse();
   }
 }
