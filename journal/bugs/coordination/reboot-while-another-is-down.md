@@ -1,9 +1,7 @@
-# An orderly reboot ended the quorum while another coordinator was down
+# An orderly reboot ends the quorum while another coordinator is down (open)
 
 **Found by** a review of the documented limits.
 
-**Cause.** Only a file in tmpfs showed that a coordinator's disk is current, and a reboot or a new pod has none.
+**Cause.** Only a file in tmpfs shows that a coordinator's disk is current, and a reboot or a new pod has none.
 
-**Fix.** On SIGTERM, `CleanStop` moves that witness to the disk, and a nonce in the object store lets one start use it. [The decision](../../decisions/witness-through-a-reboot.md) has the options, the cost, and why a power loss still needs all three.
-
-**Test.** `RatisRejoinTest.keepsTheQuorumThroughCleanRebootsWhileAMemberIsDown`.
+**The attempt** moved that witness to the disk on SIGTERM, with a nonce in the object store. It could lose committed metadata, and [was reverted](../../decisions/witness-through-a-reboot.md).

@@ -67,10 +67,11 @@ final class FakeNode implements ControlPlane.Listener {
     this.incarnation = new Incarnation(id, loop.getRandom().nextLong());
     Network network = machine.getNetwork();
     var replica =
-        new LogReplica(loop, network, machine.getDisk("log"), machine.getMemory(), incarnation);
+        new LogReplica(
+            loop, network, machine.getDisk("log"), machine.getDisk("memory"), incarnation);
     var descriptor = Fixtures.createDescriptor(incarnation, network.getAddress(), isCoordinator);
     var coordinators = new CoordinatorList(cluster.listAddresses());
-    coordinators.setWitness(new PositionWitness(machine.getMemory(), "position"));
+    coordinators.setWitness(new PositionWitness(machine.getDisk("memory"), "position"));
     loop.whenComplete(
         CoordinatorClient.join(loop, network, coordinators, descriptor, isStandby),
         joined -> {

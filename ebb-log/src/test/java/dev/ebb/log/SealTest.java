@@ -244,25 +244,19 @@ class SealTest {
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {0, 1, 2})
-  void sealsWithoutAnAbsentReplicaIfARestartedProcessHasItsWholeFile(int oldDiskCount) {
+  @Test
+  @ExpectedToFail(
+      value = "a witness can show that a disk is old, but not that it is current",
+      withExceptions = AssertionError.class)
+  void sealsWithoutAnAbsentReplicaIfARestartedProcessHasItsWholeFile() {
     waitForRecordedEnd();
     List<TestCluster.Node> peers = List.of(firstPeer, secondPeer);
-    List<Runnable> restores =
-        peers.stream().limit(oldDiskCount).map(node -> node.getDisk().takeSnapshot()).toList();
-    cluster.runForMs(100);
     peers.forEach(node -> node.machine.kill());
     writerNode.crashAndFence();
-    restores.forEach(Runnable::run);
     peers.forEach(TestCluster.Node::start);
     cluster.runForMs(30_000);
 
-    assertThat(cluster.getLog(writer).isSealed()).isEqualTo(oldDiskCount < 2);
-    if (oldDiskCount == 2) {
-      writerNode.start();
-    }
-    cluster.assertAcknowledgedEntriesAreReadable(writer);
+    assertThat(cluster.getLog(writer).isSealed()).isTrue();
   }
 
   @Test

@@ -163,7 +163,7 @@ public final class TestCluster {
               machine.createLoop(),
               machine.getNetwork(),
               getDisk(),
-              machine.getMemory(),
+              machine.getDisk("memory"),
               incarnation);
       metadata.join(incarnation, machine.getNetwork().getAddress(), isWorker, isPreemptible);
       replica.startCollection(machine.getLoop(), metadata.createClient(machine.getLoop()));

@@ -21,7 +21,6 @@ public final class Machine {
   private final Scheduler scheduler;
   private final Fabric fabric;
   private final Map<String, SimulatedDisk> disks = new LinkedHashMap<>();
-  private final SimulatedDisk memory = new SimulatedDisk(this::crashIfArmed);
   private final List<SimulatedLoop> loops = new ArrayList<>();
   private SimulatedNetwork network;
   private Consumer<RuntimeException> failureHandler =
@@ -70,11 +69,6 @@ public final class Machine {
     return disks.computeIfAbsent(name, _ -> new SimulatedDisk(this::crashIfArmed));
   }
 
-  /** Returns the memory file system, which outlasts a {@link #kill}, and no power loss. */
-  public SimulatedDisk getMemory() {
-    return memory;
-  }
-
   /** Passes the exceptions that escape an action to {@code handler}, and not to the test. */
   public void setFailureHandler(Consumer<RuntimeException> handler) {
     failureHandler = handler;
@@ -111,14 +105,12 @@ public final class Machine {
   /** Like {@link #kill}, and drops all unsynced writes. */
   public void crash() {
     kill();
-    memory.wipe();
     disks.values().forEach(SimulatedDisk::dropUnsyncedWrites);
   }
 
   /** Like {@link #kill}, and keeps a random subset of the unsynced sectors. */
   public void crashWithTornWrites() {
     kill();
-    memory.wipe();
     disks.values().forEach(disk -> disk.tearUnsyncedWrites(scheduler.getRandom()));
   }
 
@@ -169,7 +161,6 @@ public final class Machine {
 
   /** Deletes every file of every disk. */
   public void wipeDisks() {
-    memory.wipe();
     disks.values().forEach(SimulatedDisk::wipe);
   }
 

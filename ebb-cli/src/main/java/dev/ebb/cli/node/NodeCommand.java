@@ -38,16 +38,11 @@ import dev.ebb.gateway.rpc.TopicClient;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.FutureTask;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -63,7 +58,6 @@ import picocli.CommandLine.Spec;
 public final class NodeCommand implements Callable<Integer> {
   private static final Logger LOG = LoggerFactory.getLogger(NodeCommand.class);
   private static final int DEFAULT_MAX_WORKERS = 16;
-  private static final Duration CLEAN_STOP_TIMEOUT = Duration.ofSeconds(3);
 
   @Mixin private NodeOptions options = new NodeOptions();
   @Mixin private TaskOptions taskOptions = new TaskOptions();
@@ -74,9 +68,6 @@ public final class NodeCommand implements Callable<Integer> {
   @Mixin private ProvisionerOptions provisionerOptions = new ProvisionerOptions();
 
   private final NodeMonitor monitor = new NodeMonitor();
-
-  /** Runs at the end of a shutdown, once this process has started a coordinator. */
-  private volatile Runnable coordinatorStop = () -> {};
 
   @Spec
   @SuppressWarnings("NullAway.Init") // picocli sets it.
@@ -134,10 +125,7 @@ public final class NodeCommand implements Callable<Integer> {
     shutdown.install(
         () -> worker.drainWorker().thenCompose(_ -> coordinator.handOverLeadership()),
         options.drainTimeout,
-        () -> {
-          worker.killWorker();
-          coordinatorStop.run();
-        });
+        worker::killWorker);
     while (true) {
       LockSupport.park();
     }
@@ -166,7 +154,7 @@ public final class NodeCommand implements Callable<Integer> {
     // Tenures what the start has created, which the first collections under load would each copy.
     System.gc();
     monitor.observeNode(node);
-    shutdown.install(node::leaveCluster, options.drainTimeout, coordinatorStop);
+    shutdown.install(node::leaveCluster, options.drainTimeout, () -> {});
     while (true) {
       node.runIncarnation();
     }
@@ -269,7 +257,7 @@ public final class NodeCommand implements Callable<Integer> {
     Supplier<ClusterSeed> seed = prepareSeed(store, identity, workers.max());
 
     var loop = new NettyEventLoop("coordinator", Failures::halt);
-    var consensus = new RatisConsensus(loop, network, options.createRaftConfig(), identity, store);
+    var consensus = new RatisConsensus(loop, network, options.createRaftConfig(), identity);
     Provisioner provisioner =
         provisionerOptions.createProvisioner(
             loop,
@@ -289,29 +277,7 @@ public final class NodeCommand implements Callable<Integer> {
         .name("store-check")
         .daemon()
         .start(() -> checkStore(store, view.clusterId()));
-    if (!provisionerOptions.isSupervised()) {
-      coordinatorStop = () -> stopConsensus(consensus, store, view.clusterId());
-    }
     return coordinator;
-  }
-
-  private static void stopConsensus(RatisConsensus consensus, ObjectStore store, String clusterId) {
-    var stop =
-        new FutureTask<>(
-            () -> {
-              if (new MetadataStore(store).belongsTo(clusterId)) {
-                consensus.closeCleanly();
-              }
-              return clusterId;
-            });
-    Thread.ofPlatform().name("clean-stop").daemon().start(stop);
-    try {
-      var _ = stop.get(CLEAN_STOP_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
-    } catch (ExecutionException | TimeoutException failure) {
-      LOG.warn("A start after a reboot will need all coordinators: {}", failure.toString());
-    } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
-    }
   }
 
   /** Ends the process if {@code store} has the metadata of another cluster. */

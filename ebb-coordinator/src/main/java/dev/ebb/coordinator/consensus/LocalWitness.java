@@ -28,11 +28,6 @@ final class LocalWitness {
   /** Null while the member has not taken part in Raft under its token. */
   private @Nullable RaftPosition floor;
 
-  /** The content of a {@link CleanStop} whose nonce is not claimed yet. */
-  private WitnessFile.@Nullable Content unclaimed;
-
-  private boolean isRetired;
-
   LocalWitness(
       NodeId self,
       WitnessFile.Content content,
@@ -46,40 +41,6 @@ final class LocalWitness {
     exposed = Objects.requireNonNullElse(floor, RaftPosition.INITIAL);
   }
 
-  /** Takes {@code content} provisionally. Call it first, and only if this witness is empty. */
-  synchronized void restoreContent(WitnessFile.Content content) {
-    unclaimed = content;
-    tokens.put(self, Objects.requireNonNull(content.tokens().get(self)));
-    floor = Objects.requireNonNull(content.position());
-    exposed = floor;
-  }
-
-  /** Returns whether the restored content may be that of an earlier stop. */
-  synchronized boolean isUnclaimed() {
-    return unclaimed != null;
-  }
-
-  /** Reports that the restored content is current, unless it has been invalidated meanwhile. */
-  synchronized void confirmClaim() {
-    if (unclaimed != null) {
-      unclaimed.tokens().forEach(tokens::putIfAbsent);
-      unclaimed = null;
-      storeContent();
-    }
-  }
-
-  /** Empties the stored witness for good. */
-  synchronized void retire() {
-    isRetired = true;
-    storeContent();
-  }
-
-  synchronized WitnessFile.Content getContent() {
-    return isRetired
-        ? WitnessFile.Content.EMPTY
-        : new WitnessFile.Content(isUnclaimed() ? null : findFloor(), getTokens());
-  }
-
   /** Call it at each start of Raft, with the position that the disk has. */
   synchronized void verifyDisk(RaftPosition stored) {
     if (floor == null || stored.isLogBehind(exposed)) {
@@ -91,7 +52,7 @@ final class LocalWitness {
   synchronized void invalidate() {
     floor = null;
     exposed = RaftPosition.INITIAL;
-    unclaimed = null;
+
     recordToken(self, random.nextLong());
   }
 
@@ -129,6 +90,6 @@ final class LocalWitness {
   }
 
   private void storeContent() {
-    storage.accept(getContent());
+    storage.accept(new WitnessFile.Content(findFloor(), getTokens()));
   }
 }

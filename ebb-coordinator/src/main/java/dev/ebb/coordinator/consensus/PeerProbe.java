@@ -162,21 +162,14 @@ final class PeerProbe implements AutoCloseable {
     if (findBootstrapConflict() != null) {
       return;
     }
-    if (witnessedFloor != null
-        && !witness.isUnclaimed()
-        && isMember()
-        && isQuorum(1 + countConfirmations(answers))) {
+    if (witnessedFloor != null && isMember() && isQuorum(1 + countConfirmations(answers))) {
       finish(witnessedFloor, answers);
     } else if (hasSeveralGenerations() || isAwaitingContacts()) {
       return;
     } else if (answers.size() == peers.stream().filter(Peer::isMember).count()
         || ((pollCount >= POLLS_UNTIL_QUORUM_SUFFICES || !isMember())
             && hasLiveQuorum(answers, floor.term()))) {
-      if (witness.isUnclaimed()) {
-        replaceToken(); // A later start could otherwise claim the nonce, and use this token.
-      } else {
-        finish(floor, answers);
-      }
+      finish(floor, answers);
     }
   }
 
@@ -193,17 +186,13 @@ final class PeerProbe implements AutoCloseable {
     onFloor.accept(floor);
   }
 
-  private void replaceToken() {
-    witness.invalidate();
-    peers.forEach(Peer::disconnect);
-  }
-
   private void processAnswer(Answer answer) {
     long token = witness.getOwnToken();
     if (witness.findFloor() != null
         && getMembers().containsKey(answer.sender())
         && answer.tokens().getOrDefault(self, token) != token) {
-      replaceToken(); // This id has run with another disk since.
+      witness.invalidate(); // This id has run with another disk since.
+      peers.forEach(Peer::disconnect);
       return;
     }
     var answered =

@@ -1,14 +1,11 @@
 package dev.ebb.coordinator.consensus;
 
-import dev.ebb.api.compat.FeatureLevel;
-import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.Address;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.Connection;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.Network;
-import dev.ebb.cluster.io.ObjectStore;
 import dev.ebb.cluster.system.StallDetector;
 import java.io.IOException;
 import java.security.SecureRandom;
@@ -55,8 +52,6 @@ public final class RatisConsensus implements Consensus {
   private final StallDetector diskStall = new StallDetector(DISK_TIMEOUT, ROLE_POLL_INTERVAL);
   private final StallDetector termStall = new StallDetector(DISK_TIMEOUT, ROLE_POLL_INTERVAL);
   private final LocalWitness witness;
-  private final CleanStop cleanStop;
-  private final CleanStop.@Nullable Content lastStop;
   private @Nullable Replica replica;
   private volatile @Nullable RatisServer server;
   private volatile boolean isClosed;
@@ -81,33 +76,24 @@ public final class RatisConsensus implements Consensus {
   }
 
   public RatisConsensus(
-      EventLoop loop,
-      Network network,
-      RatisConfig config,
-      ClusterIdentity identity,
-      ObjectStore store) {
+      EventLoop loop, Network network, RatisConfig config, ClusterIdentity identity) {
     this.loop = loop;
     this.network = network;
     this.config = config;
     this.identity = identity;
     var witnessFile = new WitnessFile(config);
-    WitnessFile.Content stored = witnessFile.loadContent();
     witness =
-        new LocalWitness(config.self(), stored, witnessFile::storeContent, new SecureRandom());
-    cleanStop = new CleanStop(config, store);
-    lastStop = stored.tokens().isEmpty() ? cleanStop.loadContent().orElse(null) : null;
-    if (lastStop != null) {
-      witness.restoreContent(lastStop.witness());
-    }
+        new LocalWitness(
+            config.self(),
+            witnessFile.loadContent(),
+            witnessFile::storeContent,
+            new SecureRandom());
   }
 
   @Override
   public CompletableFuture<Void> start(Replica replica) {
     this.replica = replica;
     initialSnapshot = replica.createSnapshot();
-    if (lastStop != null) {
-      claimLastStop(lastStop.nonce());
-    }
     return launchServer(replica).thenRun(this::pollRole);
   }
 
@@ -200,36 +186,6 @@ public final class RatisConsensus implements Consensus {
       loop.execute(() -> watchLeader(running, null));
       running.stop();
     }
-  }
-
-  /**
-   * Like {@link #close}, and lets the next start need only a majority, even after a reboot. The
-   * object store must be the cluster's.
-   */
-  public void closeCleanly() throws IOException {
-    boolean hasPeers = config.coordinators().getAddresses().size() > 1;
-    close();
-    // An earlier release would find no witness after a rollback.
-    if (hasPeers && !FeatureLevel.getActive().isBefore(Revision.V5)) {
-      cleanStop.moveToDisk(witness);
-    }
-  }
-
-  private void claimLastStop(String nonce) {
-    if (isClosed || !witness.isUnclaimed()) {
-      return;
-    }
-    loop.whenComplete(
-        loop.offload(() -> cleanStop.claimNonce(nonce)),
-        isClaimed -> {
-          if (isClaimed) {
-            witness.confirmClaim();
-          }
-        },
-        cause -> {
-          LOG.warn("Cannot confirm the last stop by the object store: {}", cause.toString());
-          loop.schedule(RESTART_DELAY, () -> claimLastStop(nonce));
-        });
   }
 
   private void pollFollowers(

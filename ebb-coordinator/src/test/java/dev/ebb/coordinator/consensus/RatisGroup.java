@@ -6,16 +6,10 @@ import static org.awaitility.Awaitility.await;
 import dev.ebb.cluster.Address;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.control.CoordinatorList;
-import dev.ebb.cluster.io.ObjectStore;
 import dev.ebb.cluster.security.NodeCredentials;
 import dev.ebb.cluster.system.NettyEventLoop;
 import dev.ebb.cluster.system.NettyNetwork;
-import dev.ebb.simulation.SimulatedObjectStore;
-import dev.ebb.simulation.Simulation;
 import java.io.IOException;
-import java.lang.reflect.InvocationHandler;
-import java.lang.reflect.InvocationTargetException;
-import java.lang.reflect.Proxy;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.ByteBuffer;
@@ -42,10 +36,8 @@ final class RatisGroup implements AutoCloseable {
 
   final Map<NodeId, Address> addresses = new TreeMap<>();
   final Map<NodeId, Peer> peers = new TreeMap<>();
-  volatile boolean isStoreAvailable = true;
 
   private final Path directory;
-  private final ObjectStore store = createStore();
   private final List<Throwable> failures = new CopyOnWriteArrayList<>();
 
   RatisGroup(Path directory) throws IOException {
@@ -108,12 +100,6 @@ final class RatisGroup implements AutoCloseable {
     peer.loop.close();
   }
 
-  void stopPeerCleanly(NodeId node) throws IOException {
-    Peer peer = peers.remove(node);
-    peer.consensus.closeCleanly();
-    peer.loop.close();
-  }
-
   void stopPeers() {
     List.copyOf(peers.keySet()).forEach(this::stopPeer);
   }
@@ -159,25 +145,6 @@ final class RatisGroup implements AutoCloseable {
     }
   }
 
-  /** A simulated store is not thread-safe by itself. */
-  private ObjectStore createStore() {
-    SimulatedObjectStore simulated = new Simulation(1).getObjectStore();
-    InvocationHandler handler =
-        (_, method, arguments) -> {
-          synchronized (simulated) {
-            simulated.setAvailable(isStoreAvailable);
-            try {
-              return method.invoke(simulated, arguments);
-            } catch (InvocationTargetException failure) {
-              throw failure.getCause();
-            }
-          }
-        };
-    return (ObjectStore)
-        Proxy.newProxyInstance(
-            getClass().getClassLoader(), new Class<?>[] {ObjectStore.class}, handler);
-  }
-
   private RatisConfig createConfig(NodeId node, Map<NodeId, Address> coordinators) {
     return new RatisConfig(
         node,
@@ -219,8 +186,7 @@ final class RatisGroup implements AutoCloseable {
               loop,
               new NettyNetwork(loop, addresses.get(node), HOST, NodeCredentials.NONE),
               createConfig(node, coordinators),
-              new TestIdentity("cluster"),
-              store);
+              new TestIdentity("cluster"));
     }
 
     Optional<String> describeWait() {

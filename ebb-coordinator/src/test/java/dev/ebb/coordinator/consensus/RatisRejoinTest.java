@@ -142,58 +142,16 @@ class RatisRejoinTest {
 
     group.startPeer(rebooted);
 
-    assertWaitsFor(rebooted, absent);
-  }
-
-  @Test
-  void keepsTheQuorumThroughCleanRebootsWhileAMemberIsDown() throws IOException {
-    group.stopPeer(group.listFollowers().getFirst());
-    for (int count = 4; count <= 5; count++) {
-      List<NodeId> rebooted = List.copyOf(group.peers.keySet());
-      for (NodeId node : rebooted) {
-        group.stopPeerCleanly(node);
-        FileUtils.deleteFully(group.getMemoryDirectory(node));
-      }
-      for (NodeId node : rebooted) {
-        group.startPeer(node);
-      }
-      group.commitThrough(count, 8);
-      group.waitForAllPeers(count);
-    }
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void trustsNoCopyOfACleanlyStoppedDisk(boolean isStoreDownAtFirst) throws IOException {
-    NodeId leader = group.waitForLeader().node;
-    NodeId lagging = group.listFollowers().getFirst();
-    NodeId restored = group.listFollowers().getLast();
-    group.stopPeerCleanly(restored);
-    copyFiles(group.getDirectory(restored), backupDirectory);
-    group.isStoreAvailable = !isStoreDownAtFirst;
-    group.startPeer(restored);
-    RatisGroup.createWait().until(() -> group.peers.get(restored).describeWait().isEmpty());
-    group.waitForAllPeers(3);
-    group.stopPeer(lagging);
-    group.commitThrough(8, 8);
-    group.stopPeers();
-    group.isStoreAvailable = true;
-    restoreBackup(restored);
-    FileUtils.deleteFully(group.getMemoryDirectory(restored));
-
-    group.startPeer(lagging);
-    group.startPeer(restored);
-
-    assertWaitsFor(restored, leader);
-    group.startPeer(leader);
-    group.waitForAllPeers(8);
-  }
-
-  private void assertWaitsFor(NodeId waiting, NodeId absent) {
-    RatisGroup.Peer peer = group.peers.get(waiting);
     RatisGroup.createWait()
         .during(OBSERVATION_PERIOD)
-        .until(() -> peer.describeWait().orElse("").endsWith("no answer from [" + absent + "]"));
+        .until(
+            () ->
+                group
+                    .peers
+                    .get(rebooted)
+                    .describeWait()
+                    .orElse("")
+                    .endsWith("no answer from [" + absent + "]"));
   }
 
   @Test

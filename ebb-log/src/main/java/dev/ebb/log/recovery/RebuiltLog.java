@@ -21,9 +21,6 @@ import java.util.stream.Stream;
  * @param missingExtents the acknowledged entries that no replica has
  */
 public record RebuiltLog(LogMetadata log, List<Extent> missingExtents) {
-  /** No running incarnation has this token, so a seal trusts no single replica that has it. */
-  static final long UNKNOWN_TOKEN = 0;
-
   static RebuiltLog fromHolders(
       LogMetadata outdated, List<Holder> holders, long acknowledgedEndIndex) {
     var holdersByNumber = new TreeMap<Long, List<Holder>>();
@@ -97,11 +94,10 @@ public record RebuiltLog(LogMetadata log, List<Extent> missingExtents) {
         .noneMatch(file -> file.extent().endIndex() >= getExtent(closed).endIndex())) {
       return closed;
     }
+    // No running incarnation has this token, so the seal takes each replica for a restarted one.
     return new Segment(
         closed.number(),
-        originals.stream()
-            .map(file -> new Incarnation(file.replica().node(), UNKNOWN_TOKEN))
-            .toList(),
+        originals.stream().map(file -> new Incarnation(file.replica().node(), 0)).toList(),
         null);
   }
 

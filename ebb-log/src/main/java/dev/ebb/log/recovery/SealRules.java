@@ -39,7 +39,7 @@ final class SealRules {
         if (extent != null) {
           // A damaged copy, like a restarted one, gives only a lower bound.
           boolean isComplete =
-              (response.replica().equals(replica) || isConfirmed(segment, replica, response))
+              response.replica().equals(replica)
                   && !response.damagedNumbers().contains(segment.number());
           (isComplete ? unrestarted : restarted).add(extent);
         }
@@ -53,13 +53,6 @@ final class SealRules {
     return responseCount == segment.replicas().size() && !restarted.isEmpty()
         ? extendOverCorruption(Collections.max(restarted, BY_LENGTH), recoverableEndIndex)
         : null;
-  }
-
-  /** A recovered segment needs its longest extent, which a lost seal may have chosen. */
-  private static boolean isConfirmed(
-      Segment segment, Incarnation replica, RecoveryMessage.Sealed response) {
-    return replica.token() != RebuiltLog.UNKNOWN_TOKEN
-        && response.confirmedNumbers().contains(segment.number());
   }
 
   /** Returns null if the first entry, which gives the start, is corrupt in every copy. */

@@ -68,7 +68,6 @@ final class RecoveryService implements Receiver<RecoveryMessage> {
     var copiedNumbers = new ArrayList<Long>();
     var recoverableEndIndexes = new TreeMap<Long, Long>();
     var damagedNumbers = new ArrayList<Long>();
-    var confirmedNumbers = new ArrayList<Long>();
     var lookups = new ArrayList<CompletableFuture<?>>();
     for (long number : request.numbers()) {
       StoredSegment segment = segments.findSegment(new SegmentId(request.writer(), number));
@@ -86,9 +85,6 @@ final class RecoveryService implements Receiver<RecoveryMessage> {
                       if (segment.isCopy()) {
                         copiedNumbers.add(number);
                       }
-                      if (segment.isConfirmed()) {
-                        confirmedNumbers.add(number);
-                      }
                       recoverableEndIndexes.put(number, segment.getRecoverableEndIndex());
                     }));
       }
@@ -97,12 +93,7 @@ final class RecoveryService implements Receiver<RecoveryMessage> {
         .thenApply(
             _ ->
                 new RecoveryMessage.Sealed(
-                    self,
-                    extents,
-                    recoverableEndIndexes,
-                    copiedNumbers,
-                    damagedNumbers,
-                    confirmedNumbers));
+                    self, extents, recoverableEndIndexes, copiedNumbers, damagedNumbers));
   }
 
   private CompletableFuture<RecoveryMessage> listSegments() {

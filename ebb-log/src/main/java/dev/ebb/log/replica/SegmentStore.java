@@ -82,15 +82,11 @@ public final class SegmentStore {
             ? recycled.name()
             : SEGMENT_PREFIX + HexFormat.of().toHexDigits(header.salt());
     DiskFile content = disk.openDirect(name);
-    var witness = new SegmentWitness(memory, header.salt());
     try {
       boolean isNewFile = content.getSize() == 0; // Also if a free file was deleted externally.
       writeHeader(content, header);
       if (isNewFile) {
         disk.syncDirectory();
-      }
-      if (!header.isCopy()) {
-        witness.recordCreation(SegmentFormat.FILE_HEADER_BYTES);
       }
     } catch (IOException e) {
       content.close();
@@ -98,7 +94,7 @@ public final class SegmentStore {
       disk.syncDirectory();
       throw e;
     }
-    return new SegmentFile(name, header, content, witness);
+    return new SegmentFile(name, header, content, new SegmentWitness(memory, header.salt()));
   }
 
   /** Durably writes {@code entries} at {@code position}, and returns the position after them. */

@@ -12,23 +12,18 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Remembers in a memory file system how far a segment's file was synced, so that a later process
- * can tell a current disk from an old one. Any thread may call it.
- *
- * <p>Only the process that creates a segment acknowledges its entries, so only that one's witness
- * is <i>complete</i>. A witness that cannot be written is deleted, and then shows nothing.
+ * notices an old disk. A witness that is absent or behind only shows less, so its failures are no
+ * failures of the segment. Any thread may call it.
  */
 final class SegmentWitness {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentWitness.class);
 
   private static final String PREFIX = "segment-";
-  private static final int SIZE_BYTES = Long.BYTES + 1;
 
   private final String name;
   private @Nullable Disk memory;
   private @Nullable DiskFile file;
   private long endPosition;
-  private boolean isComplete;
-  private boolean isCreator;
 
   SegmentWitness(@Nullable Disk memory, long salt) {
     this.memory = memory;
@@ -53,46 +48,27 @@ final class SegmentWitness {
   synchronized long readEndPosition() {
     try {
       DiskFile opened = getOrOpenFile();
-      if (opened != null && opened.getSize() == SIZE_BYTES) {
-        var content = ByteBuffer.allocate(SIZE_BYTES);
+      if (opened != null && opened.getSize() == Long.BYTES) {
+        var content = ByteBuffer.allocate(Long.BYTES);
         opened.read(content, 0);
         endPosition = content.getLong(0);
-        isComplete = content.get(Long.BYTES) != 0;
       }
     } catch (IOException failure) {
-      logFailure(failure);
+      disable(failure);
     }
     return endPosition;
   }
 
-  /** Returns whether the end that {@link #readEndPosition} has read covers all acknowledgements. */
-  synchronized boolean isComplete() {
-    return isComplete;
-  }
-
-  /** Call it before the first entry of a segment that this process has created for a writer. */
-  synchronized void recordCreation(long position) throws IOException {
-    isCreator = true;
-    recordEndPosition(position);
-  }
-
   /** Call it between a sync and its acknowledgement. */
-  synchronized void recordEndPosition(long position) throws IOException {
+  synchronized void recordEndPosition(long position) {
     try {
       DiskFile opened = getOrOpenFile();
       if (opened != null && position > endPosition) {
-        opened.write(
-            ByteBuffer.allocate(SIZE_BYTES)
-                .putLong(position)
-                .put((byte) (isCreator ? 1 : 0))
-                .flip(),
-            0);
+        opened.write(ByteBuffer.allocate(Long.BYTES).putLong(0, position), 0);
         endPosition = position;
-        isComplete = isCreator;
       }
     } catch (IOException failure) {
-      logFailure(failure);
-      delete();
+      disable(failure);
     }
   }
 
@@ -105,7 +81,6 @@ final class SegmentWitness {
 
   synchronized void close() throws IOException {
     memory = null;
-    isComplete = false;
     if (file != null) {
       file.close();
     }
@@ -125,7 +100,8 @@ final class SegmentWitness {
     return file;
   }
 
-  private void logFailure(IOException failure) {
+  private void disable(IOException failure) {
     LOG.warn("Cannot use the witness {}: {}", name, failure.toString());
+    memory = null;
   }
 }

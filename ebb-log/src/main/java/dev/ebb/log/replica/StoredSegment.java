@@ -45,7 +45,6 @@ final class StoredSegment {
   private boolean isSealed = true;
   private boolean isDamaged;
   private boolean isBehindWitness;
-  private boolean isConfirmed;
 
   /** The entries of one write, and the durable extent after it. */
   private record Batch(List<Entry> entries, CompletableFuture<Segment.Extent> completion) {}
@@ -82,11 +81,6 @@ final class StoredSegment {
    */
   boolean isCopy() {
     return file.header().isCopy() || isBehindWitness;
-  }
-
-  /** Returns whether the last scan has found every entry that this replica ever acknowledged. */
-  boolean isConfirmed() {
-    return isConfirmed;
   }
 
   /** Returns {@link SegmentIndex.Scan#recoverableEndIndex} for a file that was scanned, else 0. */
@@ -187,7 +181,6 @@ final class StoredSegment {
   }
 
   void close() throws IOException {
-    isSealed = true; // The witness no longer records a write that is in progress.
     closeIndex();
     file.witness().close();
     file.content().close();
@@ -269,9 +262,7 @@ final class StoredSegment {
     durablePosition = scan.intactEndPosition();
     scannedPosition = scan.endPosition();
     recoverableEndIndex = scan.recoverableEndIndex();
-    long witnessedPosition = file.witness().readEndPosition();
-    isBehindWitness |= scan.endPosition() < witnessedPosition;
-    isConfirmed = file.witness().isComplete() && durablePosition >= witnessedPosition;
+    isBehindWitness |= scan.endPosition() < file.witness().readEndPosition();
     nextIndex = durableExtent.endIndex();
     return true;
   }

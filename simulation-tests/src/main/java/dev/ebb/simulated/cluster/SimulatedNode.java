@@ -203,7 +203,7 @@ public final class SimulatedNode {
 
   /** It is never synced, and so outlasts a kill of the process, but no crash of the machine. */
   private SimulatedDisk getMemoryDisk() {
-    return machine.getMemory();
+    return machine.getDisk("memory");
   }
 
   private void startCoordinator() {
