@@ -158,17 +158,24 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    close();
+    closeAfterOneWayInput();
   }
 
   @Override
   public void handlerRemoved(ChannelHandlerContext context) {
-    discardInput();
+    if (isClosed) {
+      discardInput();
+    }
   }
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    closeAfterFailure(cause);
+    if (cause instanceof IOException) {
+      LOG.debug("The connection from {} failed", channel.remoteAddress(), cause);
+      closeAfterOneWayInput();
+    } else {
+      closeAfterFailure(cause);
+    }
   }
 
   /** Frees the resources of a client that has stalled or vanished. */
@@ -196,7 +203,11 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
 
   /** Returns whether records with {@code acks=0} may have arrived, and are not stored yet. */
   boolean hasOneWayBacklog() {
-    return oneWayRequestCount > 0 || (hasSentOneWayRequest && input.isReadable());
+    // Other requests that wait for the loop must not count, as they may never cease.
+    boolean mayBeOneWay =
+        hasSentOneWayRequest
+            || (share.isWaiting() && (hasInputEnded || !channel.isOpen() || isFirstProduceNext()));
+    return oneWayRequestCount > 0 || (mayBeOneWay && input.isReadable());
   }
 
   Role getRole() {
@@ -230,10 +241,23 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     var _ = ((DuplexChannel) channel).shutdownOutput();
   }
 
+  /**
+   * Ends the input of a socket that has failed. A client that closes with an unread response causes
+   * a reset, and does not resend the requests with {@code acks=0} that have arrived before it.
+   */
+  private void closeAfterOneWayInput() {
+    hasInputEnded = true;
+    if (mayHaveOneWayInput() && input.isReadable()) {
+      scheduleResume();
+      var _ = channel.close();
+    } else {
+      close();
+    }
+  }
+
   private void closeAfterFailure(Throwable cause) {
     Object client = channel.remoteAddress();
     switch (cause) {
-      case IOException _ -> LOG.debug("The connection from {} failed", client, cause);
       case DecoderException _ -> session.logRejection("TLS failed: " + cause.getMessage());
       case InvalidRequestException _ when session.isAwaitingAuthentication() ->
           session.logRejection(String.valueOf(cause.getMessage()));
@@ -276,6 +300,13 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   /** The request that waits for the loop may be the first with {@code acks=0}. */
   private boolean mayHaveOneWayInput() {
     return hasSentOneWayRequest || share.isWaiting();
+  }
+
+  private boolean isFirstProduceNext() {
+    return role != Role.PRODUCER
+        && nextReservation != null
+        && input.isReadable(Short.BYTES)
+        && peekApi() == ApiKeys.PRODUCE;
   }
 
   /** No budget covers spare capacity, such as that of an earlier and larger request. */

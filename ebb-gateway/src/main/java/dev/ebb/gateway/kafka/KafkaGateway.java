@@ -256,9 +256,7 @@ public final class KafkaGateway implements AutoCloseable {
 
   /** A backlog may be in the socket for a moment, so its end counts only at the second poll. */
   private void pollOneWayBacklog(boolean hadBacklog, CompletableFuture<Void> result) {
-    boolean hasBacklog =
-        Stream.concat(connections.streamConnections(), closedWithBacklog.stream())
-            .anyMatch(ClientConnection::hasOneWayBacklog);
+    boolean hasBacklog = streamAllConnections().anyMatch(ClientConnection::hasOneWayBacklog);
     if (hasBacklog || hadBacklog) {
       loop.schedule(BACKLOG_POLL_INTERVAL, () -> pollOneWayBacklog(hasBacklog, result));
     } else {
@@ -292,7 +290,11 @@ public final class KafkaGateway implements AutoCloseable {
   }
 
   private void forEachConnection(Consumer<ClientConnection> action) {
-    connections.streamConnections().toList().forEach(action);
+    streamAllConnections().toList().forEach(action);
+  }
+
+  private Stream<ClientConnection> streamAllConnections() {
+    return Stream.concat(connections.streamConnections(), closedWithBacklog.stream());
   }
 
   private void runOnLoop(Runnable action) {

@@ -88,6 +88,12 @@ final class RawClient implements AutoCloseable {
     }
   }
 
+  /** Closes with a reset, as a socket with an unread response does. */
+  void resetConnection() throws IOException {
+    socket.setSoLinger(true, 0);
+    socket.close();
+  }
+
   @Override
   public void close() throws IOException {
     socket.close();

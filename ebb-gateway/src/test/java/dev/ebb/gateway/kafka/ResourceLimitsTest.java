@@ -270,6 +270,29 @@ class ResourceLimitsTest {
   }
 
   @Test
+  void storesDeferredOneWayRequestsOfConnectionsThatWereReset() throws IOException {
+    cluster.appendValues(0, List.of("value"));
+    RawClient consumer = connect();
+    RawClient producer = connect();
+    assertResponsive(consumer);
+    assertResponsive(producer);
+
+    cluster.updatePartition(
+        0,
+        partition ->
+            partition.onRead =
+                loop -> {
+                  partition.onRead = _ -> {};
+                  // This read exhausts the time slice, so the scheduler defers the next request.
+                  loop.awaitLatch(new CountDownLatch(1), Duration.ofMillis(60));
+                  assertThatNoException().isThrownBy(() -> sendOneWayRequestsAndReset(producer));
+                });
+    consumer.sendRequest(createFetchRequest(0), 12);
+
+    await().untilAsserted(() -> assertThat(cluster.getValues(1)).containsExactly("a", "b"));
+  }
+
+  @Test
   void countsRecordsThatLongPollsHold() throws IOException {
     cluster.appendValues(0, Collections.nCopies(600, "x".repeat(5000)));
     for (int count = 0; count < 10; count++) {
@@ -450,6 +473,12 @@ class ResourceLimitsTest {
     for (RawClient client : clients) {
       client.sendRequest(createFetchRequest(0), 12);
     }
+  }
+
+  private static void sendOneWayRequestsAndReset(RawClient producer) throws IOException {
+    producer.sendRequest(createProduceRequest(1, encodeValue(0, "a")).setAcks((short) 0), 11);
+    producer.sendRequest(createProduceRequest(1, encodeValue(1, "b")).setAcks((short) 0), 11);
+    producer.resetConnection();
   }
 
   private static long measureLiveHeap() {
