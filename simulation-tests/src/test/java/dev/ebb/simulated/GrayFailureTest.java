@@ -219,6 +219,30 @@ class GrayFailureTest {
   }
 
   @Test
+  void quarantinesAWorkerWhoseClientConnectionsAreRefused() {
+    startCluster(6);
+
+    getNode(4).disconnectClients();
+    simulation.runFor(MAX_DELAY);
+
+    assertThat(listWaits())
+        .contains("node-4 is quarantined: no client reaches it, and test keeps trying");
+    verifyOutputs();
+  }
+
+  @Test
+  void keepsAWorkerWhoseClientsDisconnectAtTheEndOfTheLoad() {
+    startCluster(6);
+
+    // The consumers of its partitions then poll the other workers for metadata.
+    verifyTolerance(
+        () -> {
+          client.setActiveKeyCount(0);
+          getNode(4).disconnectClients();
+        });
+  }
+
+  @Test
   void keepsAWorkerThatAnotherClientReaches() {
     startCluster(6);
     cluster

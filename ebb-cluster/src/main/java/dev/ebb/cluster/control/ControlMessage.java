@@ -167,8 +167,11 @@ public sealed interface ControlMessage {
    * Reports that Kafka clients, or the answers to its probes of their path, reach a worker.
    *
    * @param refreshingClients some of those that asked for metadata on an established connection
+   * @param isDisconnected whether it has no path to probe instead, as its last client's connection
+   *     is closed
    */
-  record ClientActivity(List<Client> refreshingClients) implements ControlMessage {
+  record ClientActivity(List<Client> refreshingClients, @Since(Revision.V5) boolean isDisconnected)
+      implements ControlMessage {
     public record Client(String host, String id) {}
   }
 

@@ -24,7 +24,9 @@ import java.util.function.Predicate;
  * then starts to ask the others for metadata again and again, as it does after each timeout.
  *
  * <p>A worker that no client has reached yet has no path to probe. Its first sign is a partition
- * whose steady input ceases when it moves there.
+ * whose steady input ceases when it moves there. Nor has one whose connection was closed, by the
+ * client or by a firewall or proxy. Its first sign is a partition whose steady input ceases, while
+ * other input continues.
  */
 public final class ClientReachability {
   /** A longer gap ends a worker's series of reports. */
@@ -58,16 +60,23 @@ public final class ClientReachability {
   /** Those of them that are expected only for a partition that has moved to them. */
   private final Set<Incarnation> newOwners = new HashSet<>();
 
+  /** Those of them whose last client's connection is closed. */
+  private final Set<Incarnation> disconnectedWorkers = new HashSet<>();
+
   /** The nodes that no client has reached since their quarantine. */
   private final Set<NodeId> unreachedVictims = new HashSet<>();
 
   /** How many of each task's latest reports have had input from producers. */
   private final Map<TaskId, Integer> inputReportCounts = new HashMap<>();
 
+  /** When each task's count last was {@link #MIN_INPUT_REPORT_COUNT} or more. */
+  private final Map<TaskId, Long> steadyInputTimesMs = new HashMap<>();
+
   private final Map<TaskId, Incarnation> owners = new HashMap<>();
   private final Map<String, NodeId> victimsByHost = new HashMap<>();
   private long clockMs;
   private long disturbanceMs;
+  private long latestSteadyInputMs;
 
   private record Series(long firstMs, long lastMs) {}
 
@@ -78,6 +87,12 @@ public final class ClientReachability {
   }
 
   public void recordActivity(Incarnation worker, ControlMessage.ClientActivity activity) {
+    activity.refreshingClients().forEach(client -> extendSeries(refreshesByClient, client));
+    if (activity.isDisconnected()) {
+      disconnectedWorkers.add(worker);
+      return;
+    }
+    disconnectedWorkers.remove(worker);
     newOwners.remove(worker);
     unreachedVictims.remove(worker.node());
     Series traffic = extendSeries(trafficByWorker, worker);
@@ -86,7 +101,6 @@ public final class ClientReachability {
     } else {
       expectationTimesMs.remove(worker);
     }
-    activity.refreshingClients().forEach(client -> extendSeries(refreshesByClient, client));
   }
 
   /**
@@ -99,7 +113,10 @@ public final class ClientReachability {
     }
     for (TaskReport task : report.tasks()) {
       if (task.ingressRecords() > 0) {
-        inputReportCounts.merge(task.task(), 1, Integer::sum);
+        if (inputReportCounts.merge(task.task(), 1, Integer::sum) >= MIN_INPUT_REPORT_COUNT) {
+          steadyInputTimesMs.put(task.task(), clockMs);
+          latestSteadyInputMs = clockMs;
+        }
         // Its input comes from elsewhere, such as HTTP clients.
         if (newOwners.remove(worker)) {
           expectationTimesMs.remove(worker);
@@ -141,6 +158,7 @@ public final class ClientReachability {
         .values()
         .removeIf(timeMs -> nowMs - Math.max(timeMs, disturbanceMs) > 2 * MAX_CLIENT_TIMEOUT_MS);
     newOwners.retainAll(expectationTimesMs.keySet());
+    disconnectedWorkers.retainAll(expectationTimesMs.keySet());
     victimsByHost.values().removeIf(victim -> !quarantine.containsNode(victim));
     if (!refreshesByClient.isEmpty()
         && !new HashSet<>(owners.values())
@@ -152,11 +170,30 @@ public final class ClientReachability {
         (worker, silenceStartMs) -> {
           if (nowMs - silenceStartMs > MAX_REPORT_GAP_MS
               && !quarantine.isFenced(worker)
+              && (!disconnectedWorkers.contains(worker) || hasLostInput(worker, silenceStartMs))
               && checkSilentWorker(worker, silenceStartMs)) {
             suspects.add(worker);
           }
         });
     return suspects;
+  }
+
+  /**
+   * Returns whether the steady input of the partitions on {@code worker} has ceased around {@code
+   * silenceStartMs}, and that of others has not, as it would at the end of a load.
+   */
+  private boolean hasLostInput(Incarnation worker, long silenceStartMs) {
+    long otherInputMs = silenceStartMs + MIN_SILENCE_MS;
+    if (latestSteadyInputMs < otherInputMs) {
+      return false;
+    }
+    long ownInputMs =
+        steadyInputTimesMs.entrySet().stream()
+            .filter(entry -> worker.equals(owners.get(entry.getKey())))
+            .mapToLong(Map.Entry::getValue)
+            .max()
+            .orElse(Long.MIN_VALUE);
+    return ownInputMs >= silenceStartMs - MIN_SILENCE_MS && ownInputMs < otherInputMs;
   }
 
   /** Returns whether some client has started to refresh since {@code silenceStartMs}. */

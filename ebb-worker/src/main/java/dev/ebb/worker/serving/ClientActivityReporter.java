@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Tells the leader that clients reach this worker, in the packet of a heartbeat. When they fall
  * silent, it probes the path of the last one, and resumes its reports unless that is interrupted.
- * Clients that have ended, are slow or have nothing to send thus cause no suspicion.
+ * Clients that are slow or have nothing to send thus cause no suspicion. A closed connection proves
+ * nothing, and the reports say so.
  */
 final class ClientActivityReporter implements ClientObserver, AutoCloseable {
   private static final int MAX_REPORTED_CLIENTS = 8;
@@ -74,9 +75,10 @@ final class ClientActivityReporter implements ClientObserver, AutoCloseable {
   }
 
   private void sendReport() {
+    boolean isDisconnected = !hasReceivedBytes && latestPath != null && latestPath.isClosed();
     if (checkReachability()) {
       control.reportClientActivity(
-          new ControlMessage.ClientActivity(List.copyOf(refreshingClients)));
+          new ControlMessage.ClientActivity(List.copyOf(refreshingClients), isDisconnected));
       refreshingClients.clear();
     }
   }

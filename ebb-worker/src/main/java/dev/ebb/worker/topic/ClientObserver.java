@@ -13,6 +13,8 @@ public interface ClientObserver {
 
     /** Returns whether the connection is open, and a probe or a response is not acknowledged. */
     boolean isInterrupted();
+
+    boolean isClosed();
   }
 
   default void onBytesReceived(Path path) {}

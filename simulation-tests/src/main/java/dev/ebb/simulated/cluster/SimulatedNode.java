@@ -59,6 +59,7 @@ public final class SimulatedNode {
   private long processId;
   private int clientBlockCount;
   private boolean areClientsStalled;
+  private boolean areClientsDisconnected;
   private int moveCount;
 
   SimulatedNode(SimulatedCluster cluster, NodeId id, boolean isCoordinator, boolean isWorker) {
@@ -113,6 +114,11 @@ public final class SimulatedNode {
     areClientsStalled = true;
   }
 
+  /** Closes the clients' connections and refuses new ones, as a firewall or a dead proxy does. */
+  public void disconnectClients() {
+    areClientsDisconnected = true;
+  }
+
   /** Returns the path that {@link #blockClients} interrupts. */
   public ClientObserver.Path getClientPath() {
     return new ClientObserver.Path() {
@@ -124,6 +130,11 @@ public final class SimulatedNode {
       @Override
       public boolean isInterrupted() {
         return clientBlockCount > 0;
+      }
+
+      @Override
+      public boolean isClosed() {
+        return areClientsDisconnected;
       }
     };
   }
@@ -165,7 +176,7 @@ public final class SimulatedNode {
   /** Like {@link #call}. A worker that does not know the partition yet never answers. */
   public void callPartition(
       TopicService.TopicDescriptor topic, int partition, Consumer<TopicService> request) {
-    if (clientBlockCount > 0 || areClientsStalled) {
+    if (clientBlockCount > 0 || areClientsStalled || areClientsDisconnected) {
       return;
     }
     call(
