@@ -259,7 +259,10 @@ public final class DirectoryObjectStore implements ObjectStore {
       Path parent = Objects.requireNonNull(directory.getParent());
       createDirectoryDurably(parent);
       try {
-        Files.createDirectory(directory, FileOperations.PRIVATE_DIRECTORY);
+        // A path through the marker fails if the file system was unmounted after the check.
+        Files.createDirectory(
+            marker.resolve("..").resolve(root.relativize(directory)),
+            FileOperations.PRIVATE_DIRECTORY);
       } catch (FileAlreadyExistsException _) {
         // A concurrent write has created it.
       }

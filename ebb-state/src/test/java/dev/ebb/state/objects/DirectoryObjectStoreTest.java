@@ -2,6 +2,7 @@ package dev.ebb.state.objects;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.ebb.cluster.io.DiskFile;
 import dev.ebb.cluster.io.ObjectStore;
@@ -12,6 +13,8 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.concurrent.CompletableFuture;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
 import java.util.List;
@@ -105,6 +108,31 @@ final class DirectoryObjectStoreTest implements ConditionalWriteContract {
     Files.delete(mountPoint);
     Files.move(fileSystem, mountPoint);
     assertThat(store.listObjects("")).containsExactly("a/1");
+  }
+
+  @Test
+  void createsNothingInAMountPointThatAppearsDuringAWrite() throws Exception {
+    Path fileSystem = Files.createDirectory(directory.resolve("file-system"));
+    Path mountPoint = Files.createDirectory(directory.resolve("mount-point"));
+    Path link = Files.createSymbolicLink(directory.resolve("link"), fileSystem);
+    var linked = new DirectoryObjectStore(link);
+    linked.initialize();
+
+    var writes =
+        CompletableFuture.runAsync(
+            () -> {
+              for (int index = 0; index < 500; index++) {
+                var _ = catchThrowable(() -> linked.put("a/1", new byte[1]));
+              }
+            });
+    for (int index = 0; !writes.isDone(); index++) {
+      Path next =
+          Files.createSymbolicLink(
+              directory.resolve("next"), index % 2 == 0 ? mountPoint : fileSystem);
+      Files.move(next, link, StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    assertThat(mountPoint).isEmptyDirectory();
   }
 
   @Test

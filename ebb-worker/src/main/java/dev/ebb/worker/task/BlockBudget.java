@@ -28,22 +28,25 @@ final class BlockBudget {
    * Opens the account of a task.
    *
    * @param isRunnable whether the task could take a step if this budget allowed it
+   * @param isWaitingForStore whether its block waits for the state store
    * @param onRoom runs when a task whose step was refused may ask again
    */
-  Account openAccount(int chain, BooleanSupplier isRunnable, Runnable onRoom) {
-    return new Account(chain, isRunnable, onRoom);
+  Account openAccount(int chain, BooleanSupplier isRunnable, BooleanSupplier isWaitingForStore, Runnable onRoom) {
+    return new Account(chain, isRunnable, isWaitingForStore, onRoom);
   }
 
   /** One task's block in progress. */
   final class Account {
     private final int chain;
     private final BooleanSupplier isRunnable;
+    private final BooleanSupplier isWaitingForStore;
     private final Runnable onRoom;
     private long heldBytes;
 
-    private Account(int chain, BooleanSupplier isRunnable, Runnable onRoom) {
+    private Account(int chain, BooleanSupplier isRunnable, BooleanSupplier isWaitingForStore, Runnable onRoom) {
       this.chain = chain;
       this.isRunnable = isRunnable;
+      this.isWaitingForStore = isWaitingForStore;
       this.onRoom = onRoom;
     }
 
@@ -79,7 +82,8 @@ final class BlockBudget {
 
     /**
      * While the holders wait for reads, others continue, as they may have the memory that those
-     * reads need. That ends at twice the budget, since each of them may grow.
+     * reads need. That ends at twice the budget, since each of them may grow. Any other wait may
+     * be for a later task, as in the {@link ReplayBudget}, so it never holds that task back.
      */
     private boolean isNext(boolean isInBlock) {
       for (Account holder : holders) {
@@ -89,7 +93,7 @@ final class BlockBudget {
         if (holder.equals(this)) {
           return true;
         }
-        if (!isInBlock || totalBytes >= 2 * maxBytes || holder.isRunnable.getAsBoolean()) {
+        if (!isInBlock || holder.isRunnable.getAsBoolean() || (totalBytes >= 2 * maxBytes && holder.isWaitingForStore.getAsBoolean())) {
           return false;
         }
       }

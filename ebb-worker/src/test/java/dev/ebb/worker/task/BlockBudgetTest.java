@@ -9,9 +9,10 @@ class BlockBudgetTest {
 
   private final BlockBudget budget = new BlockBudget(MAX_BYTES);
   private boolean isFirstRunnable = true;
+  private boolean isFirstReading;
   private int wakeCount;
-  private final BlockBudget.Account first = budget.openAccount(0, () -> isFirstRunnable, () -> {});
-  private final BlockBudget.Account second = budget.openAccount(0, () -> true, () -> wakeCount++);
+  private final BlockBudget.Account first = budget.openAccount(0, () -> isFirstRunnable, () -> isFirstReading, () -> {});
+  private final BlockBudget.Account second = budget.openAccount(0, () -> true, () -> false, () -> wakeCount++);
 
   @Test
   void continuesOnlyTheOldestBlockUntilItEnds() {
@@ -28,6 +29,7 @@ class BlockBudgetTest {
   @Test
   void continuesOtherBlocksDuringAReadUpToTwiceTheBudget() {
     isFirstRunnable = false;
+    isFirstReading = true;
     first.setHeldBytes(MAX_BYTES);
 
     assertThat(second.requestStep(/* isInBlock= */ false)).isFalse();
@@ -39,8 +41,8 @@ class BlockBudgetTest {
 
   @Test
   void letsEachOtherChainRunOneBlockAtATime() {
-    BlockBudget.Account other = budget.openAccount(1, () -> true, () -> {});
-    BlockBudget.Account sibling = budget.openAccount(1, () -> true, () -> {});
+    BlockBudget.Account other = budget.openAccount(1, () -> true, () -> false, () -> {});
+    BlockBudget.Account sibling = budget.openAccount(1, () -> true, () -> false, () -> {});
     first.setHeldBytes(3 * MAX_BYTES);
 
     assertThat(other.requestStep(/* isInBlock= */ false)).isTrue();
@@ -49,5 +51,14 @@ class BlockBudgetTest {
     assertThat(other.requestStep(/* isInBlock= */ true)).isTrue();
     assertThat(sibling.requestStep(/* isInBlock= */ false)).isFalse();
     assertThat(sibling.requestStep(/* isInBlock= */ true)).isFalse();
+  }
+
+  @Test
+  void continuesTheBlockForWhichTheOldestMayWaitAtAnySize() {
+    isFirstRunnable = false;
+    first.setHeldBytes(MAX_BYTES / 10);
+    second.setHeldBytes(3 * MAX_BYTES);
+
+    assertThat(second.requestStep(/* isInBlock= */ true)).isTrue();
   }
 }
