@@ -101,6 +101,6 @@ so each original was run again. The planner was not changed for that, since its 
 | `BusySourceMigrationTest`: 4 moves instead of 6 | Restored for all 20 seeds, which have 11 each |
 | `WatermarkExchangeTest`: it stopped the producers, and a later task | Restored, for both tasks |
 | The removed seed 7310005 | Restored |
-| `FailoverTest` started the third replica | Restored for restarted processes. After a power loss the log waits, [by design](seal-waits-for-every-replica.md). |
+| `FailoverTest` started the third replica | Expected to fail for restarted processes, whose fix was reverted. After a power loss the log waits, [by design](seal-waits-for-every-replica.md). |
 | `FaultyCallbackTest` checkpointed every 10 s | It has the default of 30 s. The log must be truncated 17 s after that interval, as originally. |
 | `HealthTest`: a worker's failed upload within 20 s | The health names the store within 20 s, and the upload within 40 s. The original fails by design, since the next checkpoint can be 30 s away. |

@@ -70,6 +70,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Worker implements AutoCloseable {
   private static final Duration REPORT_INTERVAL = Duration.ofSeconds(1);
+  private static final Revision FULL_DISK_REPORT_LEVEL = Revision.V5;
 
   private static final Duration CRASH_REPORT_TIMEOUT = Duration.ofSeconds(3);
 
@@ -373,7 +374,8 @@ public final class Worker implements AutoCloseable {
         .pollProblem()
         .map(description -> new Problem(Problem.Resource.OBJECT_STORE, description))
         .ifPresent(control::reportProblem);
-    if (services.stateEngine().isDiskFull() && !FeatureLevel.getActive().isBefore(Revision.V5)) {
+    if (services.stateEngine().isDiskFull()
+        && !FeatureLevel.getActive().isBefore(FULL_DISK_REPORT_LEVEL)) {
       control.reportProblem(
           new Problem(Problem.Resource.DISK_SPACE, "it can run no task until space is freed"));
     }

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.producer.MockProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.header.internals.RecordHeader;
@@ -27,13 +28,7 @@ class KafkaSinkWriterTest {
 
   private final MockProducer<byte[], byte[]> producer =
       new MockProducer<>(true, null, new ByteArraySerializer(), new ByteArraySerializer());
-  private final KafkaSinkWriter writer =
-      new KafkaSinkWriter(
-          producer,
-          new OffsetsTopic(new SinkContext("cluster", "out", "copy", Map.of())),
-          "copy",
-          2,
-          () -> TimestampLimits.NONE);
+  private final KafkaSinkWriter writer = createWriter(producer);
 
   @BeforeEach
   void initializeProducer() {
@@ -87,11 +82,43 @@ class KafkaSinkWriterTest {
     assertThat(producer.transactionAborted()).isTrue();
   }
 
+  /** The valid records of a rejected batch fail first, and only a flush reports the invalid one. */
+  @Test
+  void findsTheRejectionAmongTheFailuresOfABatch() {
+    var unspecific = new KafkaException("part of a batch with invalid records");
+    var rejecting =
+        new MockProducer<>(false, null, new ByteArraySerializer(), new ByteArraySerializer()) {
+          @Override
+          public synchronized void flush() {
+            errorNext(unspecific);
+            errorNext(new InvalidRecordException("no key"));
+            super.flush();
+          }
+        };
+    rejecting.initTransactions();
+    rejecting.commitTransactionException = unspecific;
+    var batch = new SinkBatch(0, 0, 2, List.of(KEYLESS, KEYLESS));
+
+    assertThatThrownBy(() -> createWriter(rejecting).writeBatches(List.of(batch)))
+        .isInstanceOf(RejectedRecordException.class)
+        .hasMessage("no key");
+    assertThat(rejecting.transactionAborted()).isTrue();
+  }
+
   @Test
   void leavesTheOutcomeOfAnyOtherFailureOpen() {
     producer.commitTransactionException = new KafkaException("timeout");
 
     assertThatThrownBy(() -> writer.writeBatches(List.of(new SinkBatch(0, 0, 1, List.of(KEYLESS)))))
         .isInstanceOf(IOException.class);
+  }
+
+  private static KafkaSinkWriter createWriter(MockProducer<byte[], byte[]> producer) {
+    return new KafkaSinkWriter(
+        producer,
+        new OffsetsTopic(new SinkContext("cluster", "out", "copy", Map.of())),
+        "copy",
+        2,
+        () -> TimestampLimits.NONE);
   }
 }

@@ -175,6 +175,37 @@ class KafkaSourceTest {
   }
 
   @Test
+  void skipsEarlierRecordsAfterATransactionMarkerOfTheStartTime() {
+    assignment = createAssignment(1000, 1L, 0L);
+    log.appendTransaction(ControlRecordType.COMMIT, "0");
+    log.addBatch(
+        MemoryRecords.withRecords(
+            2, Compression.NONE, 0, new SimpleRecord(0, "early".getBytes(StandardCharsets.UTF_8))));
+    restartSource(false);
+    log.appendBatch("3");
+    restartSource(false);
+
+    assertThat(task.values).containsExactly("3");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 1", "0, 2"})
+  void detectsATruncationFromBeforeARestart(int newEpoch, long resumeOffset) {
+    log.appendBatch("a");
+    log.appendBatch("b", "c");
+    restartSource(false);
+    log.truncateTo(1);
+    log.leaderEpoch = newEpoch;
+    log.appendBatch("x", "y");
+    log.appendBatch("z");
+
+    restartSource(false);
+
+    assertThat(listProblems()).contains("FAILED", "continues at offset " + resumeOffset);
+    assertThat(task.values).containsExactly("a", "b", "c");
+  }
+
+  @Test
   void appliesARewindOnce() {
     log.appendBatch("a", "b", "c");
     restartSource(false);

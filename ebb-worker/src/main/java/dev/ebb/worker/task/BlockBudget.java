@@ -31,7 +31,8 @@ final class BlockBudget {
    * @param isWaitingForStore whether its block waits for the state store
    * @param onRoom runs when a task whose step was refused may ask again
    */
-  Account openAccount(int chain, BooleanSupplier isRunnable, BooleanSupplier isWaitingForStore, Runnable onRoom) {
+  Account openAccount(
+      int chain, BooleanSupplier isRunnable, BooleanSupplier isWaitingForStore, Runnable onRoom) {
     return new Account(chain, isRunnable, isWaitingForStore, onRoom);
   }
 
@@ -43,7 +44,8 @@ final class BlockBudget {
     private final Runnable onRoom;
     private long heldBytes;
 
-    private Account(int chain, BooleanSupplier isRunnable, BooleanSupplier isWaitingForStore, Runnable onRoom) {
+    private Account(
+        int chain, BooleanSupplier isRunnable, BooleanSupplier isWaitingForStore, Runnable onRoom) {
       this.chain = chain;
       this.isRunnable = isRunnable;
       this.isWaitingForStore = isWaitingForStore;
@@ -82,8 +84,8 @@ final class BlockBudget {
 
     /**
      * While the holders wait for reads, others continue, as they may have the memory that those
-     * reads need. That ends at twice the budget, since each of them may grow. Any other wait may
-     * be for a later task, as in the {@link ReplayBudget}, so it never holds that task back.
+     * reads need. That ends at twice the budget, since each of them may grow. Any other wait may be
+     * for a later task, as in the {@link ReplayBudget}, so it never holds that task back.
      */
     private boolean isNext(boolean isInBlock) {
       for (Account holder : holders) {
@@ -93,7 +95,9 @@ final class BlockBudget {
         if (holder.equals(this)) {
           return true;
         }
-        if (!isInBlock || holder.isRunnable.getAsBoolean() || (totalBytes >= 2 * maxBytes && holder.isWaitingForStore.getAsBoolean())) {
+        if (!isInBlock
+            || holder.isRunnable.getAsBoolean()
+            || (totalBytes >= 2 * maxBytes && holder.isWaitingForStore.getAsBoolean())) {
           return false;
         }
       }

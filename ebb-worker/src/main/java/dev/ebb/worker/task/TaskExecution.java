@@ -60,7 +60,11 @@ final class TaskExecution implements ScheduledTask {
         services
             .limits()
             .getBlockBudget()
-            .openAccount(task.getId().chain(), this::hasRunnableBlock, this::isWaitingForStore, this::scheduleIfRunnable);
+            .openAccount(
+                task.getId().chain(),
+                this::hasRunnableBlock,
+                this::isWaitingForStore,
+                this::scheduleIfRunnable);
     replay = task.getReplay();
     sample = services.limits().getSampleBudget().createSlot();
     version = services.versions().getLayout().version();

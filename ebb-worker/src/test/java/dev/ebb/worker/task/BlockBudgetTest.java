@@ -11,8 +11,10 @@ class BlockBudgetTest {
   private boolean isFirstRunnable = true;
   private boolean isFirstReading;
   private int wakeCount;
-  private final BlockBudget.Account first = budget.openAccount(0, () -> isFirstRunnable, () -> isFirstReading, () -> {});
-  private final BlockBudget.Account second = budget.openAccount(0, () -> true, () -> false, () -> wakeCount++);
+  private final BlockBudget.Account first =
+      budget.openAccount(0, () -> isFirstRunnable, () -> isFirstReading, () -> {});
+  private final BlockBudget.Account second =
+      budget.openAccount(0, () -> true, () -> false, () -> wakeCount++);
 
   @Test
   void continuesOnlyTheOldestBlockUntilItEnds() {
