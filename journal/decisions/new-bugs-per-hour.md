@@ -13,6 +13,14 @@ A find counts if it repeated on real processes, and passed without its trigger. 
 | Up to `f70e80b0` | Avro, recoveries and dead letters | 21 | 5 |
 | Up to `75b15d7d` | The changed migrations, and a rolling upgrade | 32 | 2 |
 | Up to `4ce58168` | Deduplication, looping calls and idempotency keys | 26 | 3 |
+| `46cf243c` | Moves and the planner, with a check of the clients' history | 48 | 2 |
+| | Clients and connectors | 30 | 6 |
+| | Upgrades, restores, recoveries and S3 | 40 | 2 |
+| Up to `ef29ed14` | The gateway's budgets, and the failure detectors | 24 | 3 |
+| Up to `b1de158b` | The worker's budgets, and the store's outage | 21 | 3 |
+| | Coordinators and seals | 24 | 4 |
 
-That is 9 an hour in parts that nobody had tried, and 10 an hour in fresh fixes. Of those 25, at least 22 were regressions, although each fix had a test and passed its case. Most were found in the same way: run
+The first tests found 9 an hour in parts that nobody had tried, and 10 an hour in fresh fixes. Of those 25, at least 22 were regressions, although each fix had a test and passed its case. Most were found in the same way: run
 a correct program on the real 0.4.0, upgrade, and raise the feature level. A fix that switches on with the level changes the meaning of code that is already deployed.
+
+From `46cf243c` on, the rate was 5 an hour in the code as it stood, and again 9 an hour in fresh fixes, of which 8 of 10 were regressions. Each of those fixes had added a wait or removed one.
