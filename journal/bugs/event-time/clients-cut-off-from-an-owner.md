@@ -11,6 +11,10 @@ The first producer to return advanced the watermark, while another one was still
 | The seed's clock jump on the same worker has caused it. | Without the jump, it fails in the same way. |
 | It is new since 0.4.0. | The test below has 8 late records with both versions. With a block added to the unchanged ordered workload, 0.4.0 failed in 1 of 11 seeds. |
 
+**A longer block can go without a quarantine.** Since `a2cdc358`, which follows 0.4.0, an answer of over 250 ms at any worker suspends that detection, because backpressure has the same signs.
+In one simulated cluster with such answers, a block of 10 s made a record late. Without that rule, the worker was fenced after 2.8 s, and the outputs were exact.
+The rule stays: by reading, a worker whose loop is overloaded stops its reports without any probe, and could then be quarantined wrongly.
+
 **No fix yet.** These were rejected by reasoning, without a run.
 
 | Idea | Why not |

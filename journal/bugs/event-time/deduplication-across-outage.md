@@ -67,6 +67,8 @@ A reference stage with 0.4.0's rule gets the same records, and the deduplication
 On separate processes, the first case passed twice. So did six librdkafka producers with clock errors from -1 h to 10 s, across a worker's pause and kill: none of 9,400 ids was wrong.
 
 In the simulation, 38 of the 8,408 were right by the task's time. In each, blocking had moved a send across the period, or to within 500 ms of it, and two delays had cancelled out. The oracle first counted those too, and now goes by the actual sends.
+An independent check of 36 new runs with faults found 70 such pairs among 219,492, against 5,272 corrected ones: 58 duplicates passed, and 12 valid records were dropped. Each had a blocking producer, and its sends were at or across the period.
+By the application's schedule they are regressions, since the outage has caused the blocking. The oracle checks neither result of the 5,540 pairs whose sends are across the period or within 500 ms of it.
 
 | Guess | What the oracle showed |
 | --- | --- |
