@@ -18,7 +18,7 @@ A worker that no client has reached has no connection to probe. It is suspected 
 **Tests.** `GrayFailureTest`: `keepsAWorkerWhoseClientsTimeOutOnAWorkingPath`, `keepsAWorkerWhoseLoopComputesOutsideItsTasks` and `fencesNobodyInASaturatedAndNoisyCluster`. `SlowLinkDetectorTest`.
 On real processes, a polling client had a worker of 0.4.0 fenced, and none with the fix. A real cut of the clients' path delayed events by 3.7 s, and one of 2 s fenced nobody. Each is one run.
 
-**Cost.** An idle worker sends one keepalive a second. A proxy in front of a worker answers it, so that proxy's failure is not detected. Neither is a new worker with only output partitions that no consumer can reach.
+**Cost.** An idle worker sends one keepalive a second. A proxy in front of a worker answers it, which needed [another fix](closed-connection-counted-as-reachable.md). A new worker with only output partitions that no consumer can reach is not detected.
 A loop that spins outside the tasks fails over after 13 s instead of 3 s, by calculation.
 
 **What failed.** Twelve workers of 0.4.0 on three noisy CPUs, 40 s behind their load, fenced nobody: throttling suspends the client rule. Three attempts to get the verdict of slow commits in a whole simulated cluster failed too, so that test supplies the reports.

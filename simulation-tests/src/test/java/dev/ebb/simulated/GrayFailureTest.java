@@ -231,6 +231,18 @@ class GrayFailureTest {
   }
 
   @Test
+  void quarantinesAWorkerBehindAProxyThatAnswersOnlyProbes() {
+    startCluster(6);
+
+    getNode(4).stallClients();
+    simulation.runFor(Duration.ofSeconds(25));
+
+    assertThat(listWaits())
+        .contains("node-4 is quarantined: no client reaches it, and test keeps trying");
+    verifyOutputs();
+  }
+
+  @Test
   void keepsAWorkerWhoseClientsDisconnectAtTheEndOfTheLoad() {
     startCluster(6);
 

@@ -167,12 +167,19 @@ public sealed interface ControlMessage {
    * Reports that Kafka clients, or the answers to its probes of their path, reach a worker.
    *
    * @param refreshingClients some of those that asked for metadata on an established connection
-   * @param isDisconnected whether it has no path to probe instead, as its last client's connection
-   *     is closed
    */
-  record ClientActivity(List<Client> refreshingClients, @Since(Revision.V5) boolean isDisconnected)
+  record ClientActivity(List<Client> refreshingClients, @Since(Revision.V5) Evidence evidence)
       implements ControlMessage {
     public record Client(String host, String id) {}
+
+    /** What shows that clients reach the worker. */
+    public enum Evidence {
+      TRAFFIC,
+      /** Its last client is idle, and that host, or a proxy's, answers the probes. */
+      PROBES,
+      /** Its last client's connection is closed, so it has no path to probe. */
+      NONE
+    }
   }
 
   /** Announces the running connectors to the workers. */

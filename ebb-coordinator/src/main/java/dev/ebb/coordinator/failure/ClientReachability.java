@@ -4,6 +4,7 @@ import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.control.ControlMessage;
+import dev.ebb.cluster.control.ControlMessage.ClientActivity.Evidence;
 import dev.ebb.cluster.control.Route;
 import dev.ebb.cluster.control.TaskReport;
 import dev.ebb.cluster.control.WorkerReport;
@@ -48,11 +49,17 @@ public final class ClientReachability {
   /** Clients also refresh for this long after a partition has moved, or a worker was silent. */
   private static final long SETTLING_MS = 1500;
 
+  /** A proxy that hangs answers the probes, so they excuse a loss of input only for this long. */
+  private static final long MAX_PROBED_SILENCE_MS = 20_000;
+
   private final ClusterState state;
   private final Quarantine quarantine;
   private final Map<Incarnation, Series> trafficByWorker = new LinkedHashMap<>();
   private final Map<ControlMessage.ClientActivity.Client, Series> refreshesByClient =
       new LinkedHashMap<>();
+
+  /** When each worker last received bytes from a client, as opposed to answers to probes. */
+  private final Map<Incarnation, Long> trafficTimesMs = new LinkedHashMap<>();
 
   /** The workers that should have clients, each with the time of the latest reason for that. */
   private final Map<Incarnation, Long> expectationTimesMs = new LinkedHashMap<>();
@@ -88,9 +95,12 @@ public final class ClientReachability {
 
   public void recordActivity(Incarnation worker, ControlMessage.ClientActivity activity) {
     activity.refreshingClients().forEach(client -> extendSeries(refreshesByClient, client));
-    if (activity.isDisconnected()) {
+    if (activity.evidence() == Evidence.NONE) {
       disconnectedWorkers.add(worker);
       return;
+    }
+    if (activity.evidence() == Evidence.TRAFFIC) {
+      trafficTimesMs.put(worker, clockMs);
     }
     disconnectedWorkers.remove(worker);
     newOwners.remove(worker);
@@ -157,6 +167,9 @@ public final class ClientReachability {
     expectationTimesMs
         .values()
         .removeIf(timeMs -> nowMs - Math.max(timeMs, disturbanceMs) > 2 * MAX_CLIENT_TIMEOUT_MS);
+    trafficTimesMs
+        .values()
+        .removeIf(timeMs -> nowMs - Math.max(timeMs, disturbanceMs) > 2 * MAX_PROBED_SILENCE_MS);
     newOwners.retainAll(expectationTimesMs.keySet());
     disconnectedWorkers.retainAll(expectationTimesMs.keySet());
     victimsByHost.values().removeIf(victim -> !quarantine.containsNode(victim));
@@ -171,6 +184,16 @@ public final class ClientReachability {
           if (nowMs - silenceStartMs > MAX_REPORT_GAP_MS
               && !quarantine.isFenced(worker)
               && (!disconnectedWorkers.contains(worker) || hasLostInput(worker, silenceStartMs))
+              && checkSilentWorker(worker, silenceStartMs)) {
+            suspects.add(worker);
+          }
+        });
+    trafficTimesMs.forEach(
+        (worker, silenceStartMs) -> {
+          if (nowMs - Math.max(silenceStartMs, disturbanceMs) > MAX_PROBED_SILENCE_MS
+              && nowMs - latestSteadyInputMs < MIN_SILENCE_MS
+              && !quarantine.isFenced(worker)
+              && hasLostInput(worker, silenceStartMs)
               && checkSilentWorker(worker, silenceStartMs)) {
             suspects.add(worker);
           }

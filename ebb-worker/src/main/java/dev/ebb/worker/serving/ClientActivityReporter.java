@@ -1,6 +1,7 @@
 package dev.ebb.worker.serving;
 
 import dev.ebb.cluster.control.ControlMessage;
+import dev.ebb.cluster.control.ControlMessage.ClientActivity.Evidence;
 import dev.ebb.cluster.control.ControlMessage.Problem;
 import dev.ebb.cluster.control.ControlPlane;
 import dev.ebb.cluster.io.AlignedTimer;
@@ -75,12 +76,19 @@ final class ClientActivityReporter implements ClientObserver, AutoCloseable {
   }
 
   private void sendReport() {
-    boolean isDisconnected = !hasReceivedBytes && latestPath != null && latestPath.isClosed();
+    Evidence evidence = getEvidence();
     if (checkReachability()) {
       control.reportClientActivity(
-          new ControlMessage.ClientActivity(List.copyOf(refreshingClients), isDisconnected));
+          new ControlMessage.ClientActivity(List.copyOf(refreshingClients), evidence));
       refreshingClients.clear();
     }
+  }
+
+  private Evidence getEvidence() {
+    if (hasReceivedBytes) {
+      return Evidence.TRAFFIC;
+    }
+    return latestPath == null || latestPath.isClosed() ? Evidence.NONE : Evidence.PROBES;
   }
 
   private boolean checkReachability() {
