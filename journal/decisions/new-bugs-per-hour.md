@@ -19,8 +19,9 @@ A find counts if it repeated on real processes, and passed without its trigger. 
 | Up to `ef29ed14` | The gateway's budgets, and the failure detectors | 24 | 3 |
 | Up to `b1de158b` | The worker's budgets, and the store's outage | 21 | 3 |
 | | Coordinators and seals | 24 | 4 |
+| Up to `ba8d8853` | Deduplication, sinks and HTTP producers | 19 | 3 |
 
 The first tests found 9 an hour in parts that nobody had tried, and 10 an hour in fresh fixes. Of those 25, at least 22 were regressions, although each fix had a test and passed its case. Most were found in the same way: run
 a correct program on the real 0.4.0, upgrade, and raise the feature level. A fix that switches on with the level changes the meaning of code that is already deployed.
 
-From `46cf243c` on, the rate was 5 an hour in the code as it stood, and again 9 an hour in fresh fixes, of which 8 of 10 were regressions. Each of those fixes had added a wait or removed one.
+From `46cf243c` on, the rate was 5 an hour in the code as it stood, and again 9 an hour in fresh fixes, of which 11 of 13 were regressions.

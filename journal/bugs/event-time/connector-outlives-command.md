@@ -8,3 +8,5 @@ later, which took 21 to 42 ms. The source's confirmations were true, so no recor
 
 **Fix.** The command renews before it starts the connector, so the attachment follows at once. The server also looks for a disconnect after its own call to the leader (`ConnectorRoutesTest`). The command holds a second sequence of attachments on another connection, which covers the gaps of the first (`ConnectorFollowerTest`). Releasing whenever
 the connection closes would be simpler, but a proxy may close it after each request. The test assumed a synchronous stop, and now waits for the stop before it sends.
+
+**Left.** A command that is paused until both attachments have ended, and then killed, still leaves the connector to its lease: 4 of 4 rounds. No record was late.

@@ -85,3 +85,13 @@ The task's time still decides, as in 0.4.0, for a producer that blocks, for time
 
 For the same reason, two inputs now count by their timestamps, although the task's time could be right for them: a clock that jumps during the outage and stays within it,
 and an application that gives up on a send and repeats it, more than a period later and still during the outage. The latter is the same input as this bug's two valid records.
+
+## Independent tests of the third attempt
+
+| Find | Fix |
+| --- | --- |
+| After a source had stopped, no id expired, and the state grew without bound. | An id expires at most five minutes late. With that limit set to 5 s, the finder's script passed. The project has no test of it. |
+| With timestamps in whole seconds, 181 of 400 duplicates passed after a pause. Such a clock starts a new calibration twice a second, and was trusted all the same. | Each new calibration is distrusted for 5 s (`SendTimesTest.comparesTheArrivalsOfTimestampsInWholeSeconds`). |
+
+Otherwise, 44,935 ids of 23 feeds had no result that the rule of 0.4.0 had right and this one wrong. A review of the oracle found that it does not judge pairs within 500 ms of the period or whose sends were moved across it, 5,540 of 219,492.
+By their schedule, 70 pairs became wrong, each of a producer that the outage had blocked, and 5,272 became right.

@@ -20,3 +20,6 @@ While the producer sends at least every 400 ms, such an outage logs no stall.
 **Left.** A producer's first request through a node is not awaited, since the owner does not know that path.
 
 **Test.** `IngressRefusalTest.reportsAWriteThatGetsNoPermit`, and seven cases of `ForwarderStallTest` with a second forwarder. All failed before the fix.
+
+An independent test of the fix measured its cost. A producer ended 15 s after the stop of a node that it had used earlier, and no window closed for 72 s, against 0.8 s with 0.4.0.
+Forgetting a disconnected node after one batch elsewhere would end that. It was not done, since a load balancer may still send the next request there, whose records would then be late.

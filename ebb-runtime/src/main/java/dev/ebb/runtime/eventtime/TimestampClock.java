@@ -186,12 +186,14 @@ record TimestampClock(
   private TimestampClock startCalibration(Arrival batch) {
     boolean followsStall =
         trustTimeMs == AFTER_NEXT_BATCH || (mayBeHeldBack(batch) && !isCurrent(batch));
+    // A lag that varies without a stall, as with timestamps in whole seconds, shows no send times.
+    boolean isUnsteady = followsStall || !isAssumed;
     return new TimestampClock(
         batch.nowMs,
         batch.getLagMs(),
         batch.getLagMs(),
         /* isAssumed= */ false,
-        followsStall ? batch.nowMs + CALIBRATION_TIME_MS : trustTimeMs,
+        isUnsteady ? batch.nowMs + CALIBRATION_TIME_MS : trustTimeMs,
         batch.timestampMs,
         batch.nowMs,
         batch.nowMs,

@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 sealed class StageWatermark permits ReplayedStageWatermark {
   static final String CONFIRMED_TABLE_PREFIX = "has-confirmation/";
 
+  /** A stopped source confirms nothing, and must not keep a deduplication's ids for good. */
+  private static final long MAX_ID_RETENTION_DELAY_MS = 300_000;
+
   final ChainContext chain;
   final Operator operator;
   final List<Edge> outgoingEdges;
@@ -76,8 +79,11 @@ sealed class StageWatermark permits ReplayedStageWatermark {
 
   /** Returns the time through which the stage's entries may expire. */
   final long getExpiryTimeMs() {
-    return hasConfirmation == null || hasConfirmation.get()
-        ? current.confirmedTimeMs()
+    if (hasConfirmation == null) {
+      return current.confirmedTimeMs();
+    }
+    return hasConfirmation.get()
+        ? Math.max(current.confirmedTimeMs(), chain.timeMs - MAX_ID_RETENTION_DELAY_MS)
         : chain.timeMs;
   }
 

@@ -143,6 +143,24 @@ class SendTimesTest {
     assertThat(task.outputs).filteredOn("often"::equals).hasSize(6);
   }
 
+  @Test
+  void comparesTheArrivalsOfTimestampsInWholeSeconds() {
+    for (long nowMs = START_MS - 10_000; nowMs <= START_MS; nowMs += 100) {
+      sendBatch(nowMs, 1, createMessage("at " + nowMs, nowMs / 1000 * 1000));
+    }
+    task.outputs.clear();
+
+    offerStall(IngressStall.Kind.PAUSE);
+    // The duplicate follows after 4.2 s, and its timestamp after 5 s.
+    sendBatch(
+        RESUME_MS,
+        1,
+        createMessage("repeated", START_MS + 1000),
+        createMessage("repeated", START_MS + 6000));
+
+    assertThat(task.outputs).containsExactly("repeated");
+  }
+
   /** The timestamps are event times of any age, and a duplicate has that of its original. */
   @ParameterizedTest
   @ValueSource(ints = {1000, 4000, 30_000})
