@@ -25,7 +25,17 @@ Those 184 VMs may have disturbed each other. The phase tables and the counts of 
 | `56d07739`; 52012 | 7% | 6.45 | 96; 4 | 2.8 s | 468 ms | 525 | 0 |
 | That, with a target load of 0.52; 52014 | 10% | 8.15 | 68; 8 | 3.0 s | 609 ms | 789 | 0 |
 
-The goals were 7 late windows, 1 s, half of the release's core-hours, and no long pause. Only the last is nearly met. The final code has not run on quiet hosts, so the noise and the later changes are not separated.
+The goals were 7 late windows, 1 s, half of the release's core-hours, and no long pause. Only the last is nearly met.
+
+Two later days each ran alone. No run of the release was beside them, but it took 6.59 core-hours alone, with 69 late windows.
+
+| Code, seed | Stolen, of five workers | Core-hours | Late windows; over 1 s | Worst | Alert p99 | Moves | Pauses over 1 s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `46cf243c`, whose code is that of `56d07739`; 53003 | 1 to 5% | 4.48 | 28; 0 | 0.9 s | 283 ms | 525 | 0 |
+| `83f89a30`, with copies of runs on two disks; 53005 | 1 to 3% | 4.30 | 32; 5 | 5.1 s | 375 ms | 426 | 0 |
+
+**So most of the lateness above was the hosts', probably from running four days at once.** What remains is mostly a queue on one worker, with contention or stolen time as its cause: 11 of 19 and 14 of 27 diagnosed windows.
+The second day's five long windows came at 800 and from 890 to 920 s, on 9 to 11 workers, of which one lost up to 68% of a second to its host. Whether the copying of runs added to that is not known.
 
 ## Where the time goes now
 

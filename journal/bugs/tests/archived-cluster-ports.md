@@ -9,3 +9,6 @@
 **Test.** None of its own. The reservations were seen with `ss` during a run.
 
 **Cost.** None in the product: only the test runner changed.
+
+**It recurred** for a new cluster, in `ReshardedProducersIT`. The port's other user was again not identified. By reading, any cluster that a test stops and resumes has the same gap, since its reservations end with its first supervisor.
+`StoredPorts` now takes them over at each stop.

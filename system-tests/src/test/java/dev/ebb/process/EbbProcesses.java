@@ -84,6 +84,7 @@ public final class EbbProcesses {
   public void stopProcesses() {
     processes.forEach(Process::destroy);
     processes.forEach(process -> process.onExit().join());
+    StoredPorts.reserveAll(directory);
   }
 
   /** Sends SIGKILL to all processes, and to the nodes that they have started. */
