@@ -31,7 +31,7 @@ Two later days each ran alone. No run of the release was beside them, but it too
 
 | Code, seed | Stolen, of five workers | Core-hours | Late windows; over 1 s | Worst | Alert p99 | Moves | Pauses over 1 s |
 | --- | --- | --- | --- | --- | --- | --- | --- |
-| `46cf243c`, whose code is that of `56d07739`; 53003 | 1 to 5% | 4.48 | 28; 0 | 0.9 s | 283 ms | 525 | 0 |
+| `46cf243c`, with the planner of `56d07739`; 53003 | 1 to 5% | 4.48 | 28; 0 | 0.9 s | 283 ms | 525 | 0 |
 | `83f89a30`, with copies of runs on two disks; 53005 | 1 to 3% | 4.30 | 32; 5 | 5.1 s | 375 ms | 426 | 0 |
 
 **So most of the lateness above was the hosts', probably from running four days at once.** What remains is mostly a queue on one worker, with contention or stolen time as its cause: 11 of 19 and 14 of 27 diagnosed windows.
