@@ -280,7 +280,13 @@ class SecurityIT {
   @Test
   @EnabledIfEnvironmentVariable(named = "EBB_CHROMIUM", matches = ".+")
   void showsTheDashboardOnlyToAMonitor() throws Exception {
-    assertThat(renderDashboard("monitor"))
+    String page =
+        await()
+            .atMost(TIMEOUT)
+            .until(
+                () -> renderDashboard("monitor"),
+                each -> !each.contains("the coordinators have no leader"));
+    assertThat(page)
         .contains("<title>fleet · Ebb</title>", "node-1", "of static provisioning")
         .doesNotContain("No current data");
     assertThat(renderDashboard("producer"))
@@ -394,7 +400,12 @@ class SecurityIT {
     assertThat(isAnswered(foreign, supervisor, ProvisioningMessage.PROTOCOL, start)).isFalse();
 
     // Only the leader answers. Raft, the log and the handoffs use the same port.
-    String status = sendHttp("monitor", "/status", null).body();
+    String status =
+        await()
+            .atMost(TIMEOUT)
+            .until(
+                () -> sendHttp("monitor", "/status", null).body(),
+                body -> body.contains("\"leader_id\""));
     int leaderId = JsonMapper.shared().readTree(status).get("leader_id").asInt();
     Address node = findAddress("--coordinators=" + leaderId + "=");
     var query = new ControlMessage.Subscribe(null, null);
