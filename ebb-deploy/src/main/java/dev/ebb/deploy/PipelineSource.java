@@ -80,11 +80,18 @@ public record PipelineSource(
 
   /** Checks the pipeline by defining it, and describes it as the successor of {@code current}. */
   public Draft draftNextVersion(Deployment current, ContentReader reader) throws IOException {
+    return draftNextVersion(current, reader, Map.of());
+  }
+
+  /** The same, with the shard counts of the new chains that have the named stages. */
+  public Draft draftNextVersion(
+      Deployment current, ContentReader reader, Map<String, Integer> shardCountsByStage)
+      throws IOException {
+    ShardCounts counts = current.layout().getShardCounts().withCountsByStage(shardCountsByStage);
     Predecessor predecessor =
         Predecessor.inspectVersion(
             current, reader, SelectorComparison.listConstants(jar, parameters));
-    Definition definition =
-        defineVersion(current, current.layout().getShardCounts(), predecessor, /* isNew= */ true);
+    Definition definition = defineVersion(current, counts, predecessor, /* isNew= */ true);
     Layout layout = definition.deployment.layout();
     ClassCatalog catalog =
         readCatalog(current, reader)

@@ -31,6 +31,13 @@ public final class CodeOptions {
       description = "A parameter of the pipeline. May be repeated.")
   private Map<String, String> parameters = new TreeMap<>();
 
+  @Option(
+      names = "--stage-shards",
+      paramLabel = "STAGE=N",
+      split = ",",
+      description = "Shards of the later chain that has this stage, fixed when it is created.")
+  private Map<String, Integer> shardCountsByStage = new TreeMap<>();
+
   /** Runs a pipeline's definition. */
   @FunctionalInterface
   interface Drafter {
@@ -40,7 +47,12 @@ public final class CodeOptions {
   public PipelineSource.Draft draftNextVersion(
       Deployment current, PipelineSource.ContentReader reader) throws IOException {
     return createDraft(
-        current.isChainingEnabled(), source -> source.draftNextVersion(current, reader));
+        current.isChainingEnabled(),
+        source -> source.draftNextVersion(current, reader, shardCountsByStage));
+  }
+
+  Map<String, Integer> getShardCountsByStage() {
+    return shardCountsByStage;
   }
 
   boolean isEmpty() {

@@ -39,7 +39,8 @@ public final class PipelineOptions {
   @Option(
       names = "--shards",
       paramLabel = "N",
-      description = "Shards per chain, fixed at the first start. Default: from --max-workers.")
+      description =
+          "Shards of the first keyed chain, fixed at the first start. Default: from --max-workers.")
   private @Nullable Integer shardCount;
 
   @Option(
@@ -113,7 +114,12 @@ public final class PipelineOptions {
     ShardCounts counts =
         partitionCount != null ? new ShardCounts(count, partitionCount) : ShardCounts.of(count);
     PipelineSource.Draft draft =
-        code.createDraft(!isChainingDisabled, source -> source.draftFirstVersion(counts, isNew));
+        code.createDraft(
+            !isChainingDisabled,
+            source ->
+                source.draftFirstVersion(
+                    isNew ? counts.withCountsByStage(code.getShardCountsByStage()) : counts,
+                    isNew));
     if (isNew) {
       ShardLimits.checkTaskCount(draft.deployment().listTasks().size(), maxWorkers);
     }

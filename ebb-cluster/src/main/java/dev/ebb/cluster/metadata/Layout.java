@@ -445,15 +445,14 @@ public record Layout(
         || chainStages.stream().anyMatch(stage -> stage.kind() == Kind.INPUT_TOPIC)) {
       return newCounts.partitionCount();
     }
-    if (!newCounts.hasIngressChains()) {
-      return newCounts.getDownstreamShardCount();
-    }
     ShardCounts counts = getShardCounts();
-    if (chain.shardCount() == counts.shardCount()) {
-      return newCounts.shardCount();
+    if (counts.hasIngressChains()
+        && chain.shardCount() < counts.shardCount()
+        && chainStages.stream().allMatch(stage -> stage.kind().isTopic())) {
+      return Math.ceilDiv(chain.shardCount() * newCounts.partitionCount(), counts.partitionCount());
     }
-    return chainStages.stream().allMatch(stage -> stage.kind().isTopic())
-        ? Math.ceilDiv(chain.shardCount() * newCounts.partitionCount(), counts.partitionCount())
-        : newCounts.getDownstreamShardCount();
+    return chain.shardCount() == counts.getDownstreamShardCount()
+        ? newCounts.getDownstreamShardCount()
+        : Math.ceilDiv(chain.shardCount() * newCounts.shardCount(), counts.shardCount());
   }
 }

@@ -60,7 +60,8 @@ public final class LayoutBuilder {
   }
 
   List<Deployment.ChainDescriptor> describeChains(ShardCounts counts) {
-    return graph.getChains().stream().map(chain -> describeChain(chain, counts)).toList();
+    var selector = new ShardCountSelector(graph, previous, counts);
+    return graph.getChains().stream().map(chain -> describeChain(chain, selector)).toList();
   }
 
   /** Runs no key selector, so each link keeps the sample keys that it has in {@code previous}. */
@@ -140,7 +141,7 @@ public final class LayoutBuilder {
     return List.copyOf(links);
   }
 
-  private Deployment.ChainDescriptor describeChain(Chain chain, ShardCounts counts) {
+  private Deployment.ChainDescriptor describeChain(Chain chain, ShardCountSelector selector) {
     List<Integer> downstreamChains =
         graph.listEdgesFrom(chain.index()).stream()
             .map(edge -> graph.getChainIndex(edge.target()))
@@ -150,42 +151,9 @@ public final class LayoutBuilder {
             .toList();
     return new Deployment.ChainDescriptor(
         chain.stages().stream().map(Stage::name).toList(),
-        chain.index() < previous.chains().size()
-            ? previous.getShardCount(chain.index())
-            : chooseShardCount(chain, counts),
+        selector.selectShardCount(chain),
         chain.isSource(),
         downstreamChains);
-  }
-
-  private int chooseShardCount(Chain chain, ShardCounts counts) {
-    if (chain.isSource()) {
-      return counts.partitionCount();
-    }
-    if (!counts.hasIngressChains()) {
-      return counts.getDownstreamShardCount();
-    }
-    Stage first = chain.stages().getFirst();
-    // A sink that only the ingress chain's end has detached is the chain of the first key. Without
-    // a chain of that count, the layout would not show that it has ingress chains.
-    if (first.isTopic() && !isDetachedByIngressChain(first)) {
-      return counts.getOutputPartitionCount();
-    }
-    boolean assignsFirstKey =
-        graph.getEdges().stream()
-            .anyMatch(
-                edge ->
-                    edge.assignsFirstKey() && graph.getChainIndex(edge.target()) == chain.index());
-    return assignsFirstKey ? counts.shardCount() : counts.getDownstreamShardCount();
-  }
-
-  private boolean isDetachedByIngressChain(Stage sink) {
-    return graph.getEdges().stream()
-        .anyMatch(
-            edge ->
-                edge.target().index() == sink.index()
-                    && edge.assignsFirstKey()
-                    && !edge.input().startsNewChain()
-                    && graph.getChains().get(graph.getChainIndex(edge.upstream())).isSource());
   }
 
   /**

@@ -9,6 +9,7 @@ import dev.ebb.cluster.metadata.Deployment;
 import dev.ebb.cluster.metadata.Layout;
 import dev.ebb.cluster.metadata.ShardCounts;
 import dev.ebb.runtime.keyed.compat.StateUpgrade;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.function.Supplier;
@@ -33,7 +34,10 @@ public record Topology(StageGraph graph, Layout layout) {
     boolean isStateless =
         previous.chains().isEmpty() && stages.stream().allMatch(stage -> stage.keyType() == null);
     ShardCounts counts =
-        isStateless ? new ShardCounts(requested.shardCount(), requested.shardCount()) : requested;
+        isStateless
+            ? new ShardCounts(
+                requested.shardCount(), requested.shardCount(), requested.countsByStage())
+            : requested;
     var graph =
         new StageGraph(
             StateUpgrade.retainShards(stages, previous),
@@ -45,7 +49,11 @@ public record Topology(StageGraph graph, Layout layout) {
 
   /** Returns this successor of {@code previous} with the schemas of the caller's form. */
   public Topology describeAgain(Layout previous) {
-    return describeGraph(graph, previous, layout.getShardCounts());
+    var countsByStage = new HashMap<String, Integer>();
+    for (Stage stage : graph.getStages()) {
+      countsByStage.put(stage.name(), layout.getShardCount(graph.getChainIndex(stage)));
+    }
+    return describeGraph(graph, previous, layout.getShardCounts().withCountsByStage(countsByStage));
   }
 
   private static Topology describeGraph(StageGraph graph, Layout previous, ShardCounts counts) {

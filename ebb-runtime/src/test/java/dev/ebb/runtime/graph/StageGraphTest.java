@@ -71,8 +71,8 @@ class StageGraphTest {
     assertThat(layout.chains())
         .map(chain -> String.join(" ", chain.stageNames()))
         .containsExactly("in parse", "first", "second attached", "detached");
-    assertThat(layout.listShardCounts()).containsExactly(250, 2000, 1000, 63);
-    assertThat(layout.withShardCount(600).listShardCounts()).containsExactly(250, 600, 300, 63);
+    assertThat(layout.listShardCounts()).containsExactly(250, 2000, 250, 63);
+    assertThat(layout.withShardCount(600).listShardCounts()).containsExactly(250, 600, 75, 63);
     assertThatThrownBy(() -> layout.withShardCount(250)).hasMessageContaining("at least 251");
   }
 
