@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Spreads standbys, so that the release or the failure of any worker adds little to each other one.
- * It prefers another zone and another machine, and then the workers that run the task's chain.
- * Where those lack the room, it uses few others.
+ * It prefers another zone, rack and machine, and then the workers that run the task's chain. Where
+ * those lack the room, it uses few others.
  */
 final class StandbySpread {
   /** What a standby costs besides its task's work, as a fraction of a core. */
@@ -33,6 +33,9 @@ final class StandbySpread {
 
   /** A new JVM can absorb neither a large seed nor a failover. */
   private static final double NEW_WORKER_COST = 0.5;
+
+  /** Nodes with near ids often share a rack, also where no rack is named. */
+  private static final double NEAR_ID_COST = 1;
 
   /** Up to this load after a failover, a holder soon clears the backlog. */
   private static final double MAX_FAILOVER_LOAD = 0.85;
@@ -79,6 +82,7 @@ final class StandbySpread {
   private final Map<Incarnation, Candidate> candidatesByWorker = new HashMap<>();
   private final Map<Integer, List<Candidate>> hostsByChain = new HashMap<>();
   private final RandomGenerator random;
+  private final int minIdDistance;
   private final Map<Pair, Double> pairWork = new HashMap<>();
   private final Map<Pair, Double> pairCosts = new HashMap<>();
   private final Map<Incarnation, Double> totalCosts = new HashMap<>();
@@ -87,6 +91,8 @@ final class StandbySpread {
   StandbySpread(List<Candidate> candidates, RandomGenerator random) {
     this.candidates = candidates;
     this.random = random;
+    // As for log replicas. A small cluster has too few candidates to pass over some.
+    minIdDistance = candidates.size() <= MAX_CANDIDATE_COUNT ? 0 : candidates.size() / 5;
     for (Candidate candidate : candidates) {
       candidatesByWorker.put(candidate.getWorker(), candidate);
       for (int chain : candidate.chains) {
@@ -166,7 +172,10 @@ final class StandbySpread {
   }
 
   private double computeCost(Task task, Candidate candidate) {
+    int idDistance =
+        Math.abs(task.owner.incarnation().node().value() - candidate.getWorker().node().value());
     return computeSpreadCost(task, candidate)
+        + (idDistance < minIdDistance ? NEAR_ID_COST : 0)
         + OVERLOAD_WEIGHT * Math.max(0, predictFailoverLoad(task, candidate) - MAX_FAILOVER_LOAD)
         + (task.isLarge && candidate.isNew ? NEW_WORKER_COST : 0);
   }
@@ -199,9 +208,12 @@ final class StandbySpread {
     totalCosts.merge(holder, sign * (FIXED_COST + task.work), Double::sum);
   }
 
-  /** Returns 2 for different zones, 1 for different machines of one zone, and otherwise 0. */
+  /** Returns 3 for different zones, 2 for different racks, 1 for different machines, or else 0. */
   private static int getDistance(Task task, Candidate candidate) {
     if (!task.owner.getZoneName().equals(candidate.descriptor.getZoneName())) {
+      return 3;
+    }
+    if (!task.owner.getRackName().equals(candidate.descriptor.getRackName())) {
       return 2;
     }
     return task.owner.getMachineName().equals(candidate.descriptor.getMachineName()) ? 0 : 1;

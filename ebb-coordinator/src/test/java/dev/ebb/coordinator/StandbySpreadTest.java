@@ -6,6 +6,7 @@ import dev.ebb.cluster.Address;
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.metadata.NodeDescriptor;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +43,31 @@ class StandbySpreadTest {
 
     assertThat(spread.chooseHolder(task, null)).isEqualTo(otherZone);
     assertThat(spread.chooseHolder(task, otherZone)).isEqualTo(workers.get(2).incarnation());
+  }
+
+  @Test
+  void prefersAnotherRackToAHostOfTheChain() {
+    List<NodeDescriptor> workers = createWorkers("a/1/1", "a/1/2", "a/2/3");
+    StandbySpread spread = createSpread(workers, 0.6, 0, 0, 1);
+
+    assertThat(placeStandbys(spread, createTask(workers.getFirst()), 5))
+        .containsOnlyKeys(workers.get(2).incarnation());
+  }
+
+  @Test
+  void keepsStandbysAFifthOfALargeClusterAwayFromTheirOwners() {
+    List<NodeDescriptor> workers =
+        createWorkers(Collections.nCopies(200, "").toArray(String[]::new));
+    // The second chain's hosts are adjacent.
+    int[] chains = IntStream.range(0, 200).map(index -> index < 190 ? 0 : 1).toArray();
+    StandbySpread spread = createSpread(workers, 0.6, chains);
+
+    for (int index = 0; index < workers.size(); index++) {
+      var task = new StandbySpread.Task(workers.get(index), chains[index], TASK_WORK, true);
+      int ownerId = task.owner().incarnation().node().value();
+      assertThat(placeStandbys(spread, task, 4).keySet())
+          .allMatch(holder -> Math.abs(holder.node().value() - ownerId) >= 40);
+    }
   }
 
   @ParameterizedTest(name = "at the load {0}")

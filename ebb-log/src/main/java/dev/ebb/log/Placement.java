@@ -25,14 +25,23 @@ public final class Placement {
   public static final int REPLICA_COUNT = 3;
   public static final int MIN_REPLICA_COUNT = 2;
 
-  /** Nodes with adjacent ids often share a rack, so ring neighbors' ids differ by this much. */
-  private static final int ID_STRIDE = 16;
+  /** 2^32 divided by the golden ratio. */
+  private static final int FIBONACCI_MULTIPLIER = 0x9E3779B9;
 
-  private static final Comparator<Member> BY_STRIDED_ID =
-      Comparator.comparingInt(member -> member.getNodeId().value() % ID_STRIDE);
+  /**
+   * Nodes with adjacent ids often share a rack. In this order, neighbors among any consecutive ids
+   * differ by over a fifth of their count, and a new member changes only its neighbors' replicas.
+   * See journal/decisions/replica-placement.md.
+   */
+  private static final Comparator<Member> BY_FIBONACCI_HASH =
+      Comparator.comparingInt(member -> member.getNodeId().value() * FIBONACCI_MULTIPLIER);
+
+  /** Up to this count, any three ids span a fifth of all, so the ring has them in order. */
+  private static final int MAX_ORDERED_MEMBER_COUNT = 10;
 
   private static final List<Function<NodeDescriptor, String>> FAILURE_DOMAINS =
-      List.of(NodeDescriptor::getZoneName, NodeDescriptor::getMachineName);
+      List.of(
+          NodeDescriptor::getZoneName, NodeDescriptor::getRackName, NodeDescriptor::getMachineName);
 
   private final List<Member> ring;
   private final Map<Incarnation, Member> membersByIncarnation = new HashMap<>();
@@ -51,7 +60,11 @@ public final class Placement {
     var hostCounts = new HashMap<String, Integer>();
     var hostRanks = new HashMap<String, Integer>();
     var slots = new ArrayList<Slot>();
-    for (Member member : members.stream().sorted(BY_STRIDED_ID).toList()) {
+    Comparator<Member> order =
+        members.size() <= MAX_ORDERED_MEMBER_COUNT
+            ? Comparator.comparing(Member::getNodeId)
+            : BY_FIBONACCI_HASH;
+    for (Member member : members.stream().sorted(order).toList()) {
       membersByIncarnation.put(member.getIncarnation(), member);
       String host = member.descriptor().getMachineName();
       int hostRank =
@@ -145,16 +158,17 @@ public final class Placement {
         .flatMap(replica -> Stream.ofNullable(membersByIncarnation.get(replica)));
   }
 
-  /** Ranks, worst first: only preemptible nodes, a shared zone, a shared host, a non-worker. */
+  /** Ranks, worst first: only preemptible nodes, a shared zone, rack or host, a non-worker. */
   private static int computePenalty(NodeDescriptor candidate, List<Member> chosen) {
     int penalty =
         computeZonePenalty(candidate.getZoneName(), chosen) + (candidate.isWorker() ? 0 : 1);
     if (candidate.isPreemptible()
         && !chosen.isEmpty()
         && chosen.stream().allMatch(Placement::isPreemptible)) {
-      penalty += 32;
+      penalty += 128;
     }
     for (Member member : chosen) {
+      penalty += member.descriptor().getRackName().equals(candidate.getRackName()) ? 8 : 0;
       penalty += member.descriptor().getMachineName().equals(candidate.getMachineName()) ? 2 : 0;
     }
     return penalty;
@@ -163,7 +177,7 @@ public final class Placement {
   private static int computeZonePenalty(String zone, List<Member> chosen) {
     int penalty = 0;
     for (Member member : chosen) {
-      penalty += member.descriptor().getZoneName().equals(zone) ? 8 : 0;
+      penalty += member.descriptor().getZoneName().equals(zone) ? 32 : 0;
     }
     return penalty;
   }

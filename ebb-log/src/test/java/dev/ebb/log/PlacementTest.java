@@ -9,12 +9,16 @@ import dev.ebb.cluster.metadata.Member;
 import dev.ebb.cluster.metadata.NodeDescriptor;
 import dev.ebb.log.writer.NewMembers;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class PlacementTest {
@@ -47,6 +51,46 @@ class PlacementTest {
       var ids =
           chooseReplicas(members, origin).stream().mapToInt(members::indexOf).summaryStatistics();
       assertThat(ids.getMax() - ids.getMin()).isGreaterThanOrEqualTo(10);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 10", "1, 11", "0, 20", "1, 89", "1, 90", "1, 200", "11, 460", "70000, 1000"})
+  void aFifthOfTheIdsNeverHoldsAllCopiesOfASegmentOrASpare(int firstId, int memberCount) {
+    List<Member> members =
+        IntStream.range(firstId, firstId + memberCount)
+            .mapToObj(id -> createMember(id, "host-" + id, "", true))
+            .toList();
+
+    List<List<Member>> sets = listReplicaSets(members);
+
+    for (List<Member> set : sets) {
+      var ids = set.stream().mapToInt(member -> member.getNodeId().value()).summaryStatistics();
+      assertThat(ids.getMax() - ids.getMin()).isGreaterThanOrEqualTo(memberCount / 5);
+    }
+    assertThat(sets.stream().map(Set::copyOf).distinct()).hasSize(3 * memberCount);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4, 10})
+  void spreadsCopiesOverNamedRacksWhateverTheIds(int rackCount) {
+    var random = new Random(rackCount);
+    List<Member> members =
+        IntStream.range(0, 120)
+            .mapToObj(
+                id ->
+                    createMember(
+                        id,
+                        "host-" + id,
+                        "zone/rack-" + random.nextInt(rackCount) + "/machine-" + id,
+                        true))
+            .toList();
+
+    for (List<Member> set : listReplicaSets(members)) {
+      assertThat(set)
+          .extracting(member -> member.descriptor().zone().split("/")[1])
+          .hasSize(3)
+          .doesNotHaveDuplicates();
     }
   }
 
@@ -102,6 +146,21 @@ class PlacementTest {
 
     newMembers.update(members, Duration.ofMinutes(6).toNanos());
     assertThat(placement.chooseMembers(List.of(), 3, _ -> true)).isEqualTo(members.subList(2, 5));
+  }
+
+  /** Returns each member's preferred set, and the sets that replace one of its replicas. */
+  private static List<List<Member>> listReplicaSets(List<Member> members) {
+    var sets = new ArrayList<List<Member>>();
+    for (Member origin : members) {
+      var placement = new Placement(members, origin.getNodeId());
+      List<Member> preferred = placement.chooseMembers(List.of(), 3, _ -> true);
+      sets.add(preferred);
+      for (Member excluded : preferred) {
+        Predicate<Member> isOther = Predicate.not(excluded::equals);
+        sets.add(placement.chooseMembers(preferred.stream().filter(isOther).toList(), 3, isOther));
+      }
+    }
+    return sets;
   }
 
   private static List<Member> chooseReplicas(List<Member> members, Member origin) {

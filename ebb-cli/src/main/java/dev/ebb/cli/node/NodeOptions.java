@@ -107,7 +107,7 @@ final class NodeOptions {
 
   @Option(
       names = "--zone",
-      paramLabel = "ZONE[/MACHINE]",
+      paramLabel = "ZONE[[/RACK]/MACHINE]",
       description = "The failure domains, which log replicas spread over.")
   String zone = "";
 

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * What a node says about itself when it joins. Every node keeps log replicas.
  *
  * @param kafkaAddress null on a node that is not a worker
- * @param zone {@code ZONE}, {@code ZONE/MACHINE}, or an empty string
+ * @param zone {@code ZONE}, {@code ZONE/MACHINE}, {@code ZONE/RACK/MACHINE}, or an empty string
  * @param memoryBytes the memory for cached state
  * @param diskBytes the disk space for state files
  * @param isPreemptible whether the node may be lost together with all other such nodes
@@ -93,6 +93,14 @@ public record NodeDescriptor(
   public String getZoneName() {
     int slashIndex = zone.indexOf('/');
     return slashIndex < 0 ? zone : zone.substring(0, slashIndex);
+  }
+
+  /** A machine without a rack counts as one of its own. */
+  public String getRackName() {
+    int lastSlashIndex = zone.lastIndexOf('/');
+    return lastSlashIndex > zone.indexOf('/')
+        ? zone.substring(0, lastSlashIndex)
+        : getMachineName();
   }
 
   /** Containers on one machine have different host names, so {@code zone} may name the machine. */
