@@ -4,7 +4,6 @@ import static dev.ebb.api.InvalidPipelineException.requireArgument;
 
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
-import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.api.state.MapState;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -170,8 +169,7 @@ public final class Deduplication<K, T> {
     public void process(T record, KeyedContext<K, T> context) {
       I id = idSelector.apply(record);
       boolean isFirst =
-          (context instanceof Stage.SendTimeContext times
-                  && !ReplayRules.DEDUPLICATION_BY_TASK_TIME.isActive())
+          context instanceof Stage.SendTimeContext times
               ? tryAddSendTime(id, times, context)
               : tryMarkSeen(id, context.getState(seen));
       if (isFirst) {

@@ -1,7 +1,6 @@
 package dev.ebb.api;
 
 import dev.ebb.api.codec.Codec;
-import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.api.state.ListState;
 import dev.ebb.api.state.SortedMapState;
 import java.util.ArrayList;
@@ -109,10 +108,7 @@ final class TwoInputStages {
       O output;
       try {
         output = Objects.requireNonNull(joiner.apply(left, right), "the emitted record is null");
-      } catch (RuntimeException | AssertionError e) {
-        if (ReplayRules.FAILED_JOIN_RECORDS.isActive()) {
-          throw e;
-        }
+      } catch (RuntimeException | AssertionError _) {
         SortedMapState<Long, Pair<L, R>> state = context.getState(failedPairs);
         long timeMs =
             Math.max(context.getTimeMs(), Objects.requireNonNullElse(state.getLastKey(), 0L) + 1);

@@ -1,6 +1,5 @@
 package dev.ebb.api;
 
-import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.api.state.MapState;
 import java.util.List;
 import java.util.Objects;
@@ -77,9 +76,7 @@ record WindowFunction<K, T, A>(
 
   /** Returns null if each window is its own pane. */
   private @Nullable SlidingPanes<A> findPanes(KeyedContext<?, ?> context) {
-    return windows instanceof Windows.Sliding sliding
-            && sliding.sizeMs() > sliding.slideMs()
-            && !ReplayRules.UNSHARED_WINDOWS.isActive()
+    return windows instanceof Windows.Sliding sliding && sliding.sizeMs() > sliding.slideMs()
         ? new SlidingPanes<>(sliding, context.getState(aggregates), context)
         : null;
   }
@@ -93,13 +90,7 @@ record WindowFunction<K, T, A>(
     }
     MapState<Window, A> state = context.getState(aggregates);
     A added = mapper.apply(record);
-    if (!ReplayRules.UNSHARED_WINDOWS.isActive()) {
-      addToAggregate(state, SlidingPanes.getPane(sliding, timeMs), added, firstEndMs, context);
-      return;
-    }
-    for (long endMs = firstEndMs; endMs - sliding.sizeMs() <= timeMs; endMs += sliding.slideMs()) {
-      addToAggregate(state, new Window(endMs - sliding.sizeMs(), endMs), added, endMs, context);
-    }
+    addToAggregate(state, SlidingPanes.getPane(sliding, timeMs), added, firstEndMs, context);
   }
 
   private void addToAggregate(

@@ -3,7 +3,7 @@ package dev.ebb.api;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.ebb.api.compat.Revision;
+import dev.ebb.api.compat.FirstRelease;
 import org.junit.jupiter.api.Test;
 
 class FormatTest {
@@ -25,8 +25,8 @@ class FormatTest {
   }
 
   @Test
-  void replacesUnpairedSurrogateInLegacyReplay() {
-    assertThat(Revision.V1.call(() -> Format.TEXT.toMessage(UNPAIRED, UNPAIRED)))
+  void replacesUnpairedSurrogateAsTheFirstReleaseDid() {
+    assertThat(FirstRelease.emulate(() -> Format.TEXT.toMessage(UNPAIRED, UNPAIRED)))
         .isEqualTo(Format.TEXT.toMessage("a?", "a?"));
   }
 }

@@ -9,8 +9,6 @@ import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.DecodingException;
 import dev.ebb.api.codec.Encoder;
-import dev.ebb.api.compat.ReplayRules;
-import dev.ebb.api.compat.Revision;
 import dev.ebb.avro.generated.Code;
 import dev.ebb.avro.generated.Invoice;
 import dev.ebb.avro.generated.Stage;
@@ -100,15 +98,6 @@ class GeneratedClassTest {
         List.of(Codecs.ofFields(Envelope.class), Codecs.ofRecord(Envelope.class))) {
       assertSameInvoice(codec.fromByteArray(codec.toByteArray(envelope)).invoice, 7L);
     }
-  }
-
-  @Test
-  void refusesStringsWithinAnotherClassInABlockOfAnEarlierRelease() {
-    assertThat(ReplayRules.REFUSED_AVRO_STRINGS.isActiveIn(Revision.V4)).isTrue();
-    var envelope = new Envelope(createInvoice(null));
-    assertThatThrownBy(
-            () -> Revision.V4.call(() -> Codecs.ofFields(Envelope.class).toByteArray(envelope)))
-        .hasMessageContaining("Utf8.hash");
   }
 
   private static void assertSameInvoice(Invoice actual, Long rank) {

@@ -8,8 +8,6 @@ import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.DecodingException;
-import dev.ebb.api.compat.ReplayRules;
-import dev.ebb.api.compat.Revision;
 import dev.ebb.api.external.ExternalValue;
 import dev.ebb.avro.SchemaPairs.Deploy;
 import dev.ebb.avro.SchemaPairs.Pair;
@@ -91,13 +89,6 @@ class SchemaPairsTest {
   }
 
   @Test
-  void matchesNoPlainTypeWithUnionInABlockOfAnEarlierRelease() {
-    assertThat(ReplayRules.UNMATCHED_BRANCHES.isActiveIn(Revision.V4)).isTrue();
-    assertThat(Revision.V4.call(() -> listChanges("'string'", "['string','null']")))
-        .containsExactly("INCOMPATIBLE field A.value changes from string to ");
-  }
-
-  @Test
   void refusesDecimalWithMoreDigitsThanTheReaderHas() {
     String decimal = "{'type':'bytes','logicalType':'decimal','precision':%d}";
     GenericRecord record =
@@ -130,9 +121,6 @@ class SchemaPairsTest {
                 record.formatted("CreditCard", "number"), record.formatted("Cash", "currency"));
 
     assertThat(listChanges(record.formatted("Card", "number"), union))
-        .as(
-            "0.4.0 has %s",
-            Revision.V4.call(() -> listChanges(record.formatted("Card", "number"), union)))
         .isNotEmpty()
         .noneMatch(change -> change.startsWith("INCOMPATIBLE"));
   }

@@ -17,7 +17,6 @@ import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.compat.LegacyForm;
-import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.api.compat.Revision;
 import dev.ebb.worker.task.Task;
 import dev.ebb.worker.task.TaskServices;
@@ -25,6 +24,7 @@ import java.net.Socket;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.time.Instant;
+import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
 import org.junit.jupiter.api.Test;
@@ -85,7 +85,7 @@ class ArchitectureTest {
                     access.getTargetOwner().isEquivalentTo(Revision.class)
                         && !access.getName().equals("LATEST")
                         && !(access.getOrigin() instanceof JavaStaticInitializer)))
-        .because("each earlier behavior has a name in ReplayRules")
+        .because("only stored formats differ between revisions")
         .check(CLASSES);
   }
 
@@ -97,8 +97,7 @@ class ArchitectureTest {
         .should()
         .accessTargetWhere(
             describe(
-                "it bypasses the decoders, the upgrades and the replay rules",
-                ArchitectureTest::bypassesEntryPoints))
+                "it bypasses the decoders and the upgrades", ArchitectureTest::bypassesEntryPoints))
         .check(CLASSES);
   }
 
@@ -161,7 +160,7 @@ class ArchitectureTest {
   private static boolean bypassesEntryPoints(JavaAccess<?> access) {
     JavaClass target = access.getTargetOwner();
     if (!target.getPackageName().contains(".compat")
-        || target.getPackageName().equals(ReplayRules.class.getPackageName())) {
+        || target.getPackageName().equals(Revision.class.getPackageName())) {
       return false;
     }
     boolean isDecoder =
@@ -172,7 +171,13 @@ class ArchitectureTest {
     boolean isGuarded =
         access.getOriginOwner().getDirectDependenciesFromSelf().stream()
             .map(Dependency::getTargetClass)
-            .anyMatch(belongToAnyOf(ReplayRules.class, LegacyForm.class));
-    return !isDecoder && !target.getSimpleName().endsWith("Upgrade") && !isGuarded;
+            .anyMatch(belongToAnyOf(LegacyForm.class));
+    boolean selectsStoredForm =
+        List.of("HandleFactory", "Json", "SchemaComparator")
+            .contains(access.getOriginOwner().getSimpleName());
+    return !isDecoder
+        && !target.getSimpleName().endsWith("Upgrade")
+        && !isGuarded
+        && !selectsStoredForm;
   }
 }

@@ -1,7 +1,6 @@
 package dev.ebb.deploy;
 
 import dev.ebb.api.Pipeline;
-import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.io.ObjectStore;
 import dev.ebb.cluster.metadata.Deployment;
 import dev.ebb.cluster.metadata.Layout;
@@ -148,7 +147,6 @@ public record PipelineSource(
         var _ = new ClassLoaderScope(classLoader)) {
       Pipeline pipeline = JarLoader.definePipeline(classLoader, pipelineName, recording);
       Layout stored = predecessor.layout();
-      // A new cluster has the latest level, which this process has not adopted yet.
       Layout base =
           previous == null
               ? stored
@@ -157,15 +155,11 @@ public record PipelineSource(
       if (isNew) {
         CodecValidator.validateStages(pipeline.getStages());
       }
-      Revision revision = previous == null ? Revision.LATEST : Revision.getCurrent();
       Topology topology =
           base.callInForm(
               base.version(),
               () ->
-                  revision.call(
-                      () ->
-                          Topology.createSuccessor(
-                              pipeline.getStages(), isChainingEnabled, base, counts)));
+                  Topology.createSuccessor(pipeline.getStages(), isChainingEnabled, base, counts));
       upgrade = FormUpgrade.describe(base, topology, Files.readAllBytes(jar));
       formats = predecessor.formatCheck().apply(topology);
       selectorChanges = predecessor.selectorCheck().apply(topology);

@@ -59,7 +59,7 @@ class CodecRulesDeployTest {
     Deployment first = createSource("ofRecord").draftFirstVersion(ShardCounts.of(1)).deployment();
     Layout earlier = copyAtFourthLevel(first).layout();
     var series = new Series(new TreeMap<>(Map.of("cluster", "eu", "host", "a")));
-    byte[] sorted = Revision.V4.call(() -> SERIES.toByteArray(series));
+    byte[] sorted = CodecRules.FOURTH_RELEASE.call(() -> SERIES.toByteArray(series));
 
     assertThat(earlier.callInForm(1, () -> SERIES.toByteArray(series))).isEqualTo(sorted);
     assertThat(first.layout().callInForm(1, () -> SERIES.toByteArray(series))).isNotEqualTo(sorted);

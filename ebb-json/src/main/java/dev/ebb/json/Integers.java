@@ -1,6 +1,5 @@
 package dev.ebb.json;
 
-import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.json.jackson.ExtraForm;
 import java.math.BigDecimal;
 import java.util.List;
@@ -18,10 +17,10 @@ final class Integers {
   /** Returns the modules that read {@code 17.0} and {@code 0.17e2} as 17. */
   static List<JacksonModule> createModules() {
     return List.of(
-        createModule(Integer.class, BigDecimal::intValueExact, ReplayRules.STRICT_INT_SYNTAX),
-        createModule(Long.class, BigDecimal::longValueExact, ReplayRules.STRICT_INT_SYNTAX),
-        createModule(Short.class, BigDecimal::shortValueExact, ReplayRules.STRICT_SHORT_SYNTAX),
-        createModule(Byte.class, BigDecimal::byteValueExact, ReplayRules.STRICT_SHORT_SYNTAX));
+        createModule(Integer.class, BigDecimal::intValueExact),
+        createModule(Long.class, BigDecimal::longValueExact),
+        createModule(Short.class, BigDecimal::shortValueExact),
+        createModule(Byte.class, BigDecimal::byteValueExact));
   }
 
   /** Returns a module that rejects a byte from 128 to 255, which Jackson reads as negative. */
@@ -51,13 +50,13 @@ final class Integers {
   }
 
   private static <N extends Number> JacksonModule createModule(
-      Class<N> type, Function<BigDecimal, N> exactConverter, ReplayRules strictSyntax) {
+      Class<N> type, Function<BigDecimal, N> exactConverter) {
     return ExtraForm.createModule(
         type.getName(),
         type,
         parser -> {
           try {
-            return parser.hasToken(JsonToken.VALUE_NUMBER_FLOAT) && !strictSyntax.isActive()
+            return parser.hasToken(JsonToken.VALUE_NUMBER_FLOAT)
                 ? exactConverter.apply(parser.getDecimalValue())
                 : null;
           } catch (ArithmeticException _) {

@@ -5,11 +5,9 @@ import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Lazy;
-import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.json.compat.LegacyJson;
 import dev.ebb.json.jackson.BinaryForm;
 import dev.ebb.json.jackson.Binding;
-import dev.ebb.json.jackson.Bindings;
 import dev.ebb.json.jackson.ContainerOrder;
 import dev.ebb.json.jackson.ExactValues;
 import dev.ebb.json.jackson.TimePatterns;
@@ -124,10 +122,7 @@ public final class Json {
       Supplier<Optional<DirectWriter>> directWriter,
       boolean isUnion,
       Map<Class<?>, Codec<?>> fieldCodecs) {
-    var messages =
-        new Bindings<>(
-            () -> new Binding<>(type, createMessageMapper(type, messageMapper), messageMapper),
-            ReplayRules.BINARY_VALUES_AS_BEANS);
+    var messages = new Binding<>(type, createMessageMapper(type, messageMapper), messageMapper);
     Function<Bytes, @Nullable T> directParser =
         json -> directReader == null ? null : type.cast(DirectReaders.tryRead(directReader, json));
     Codec<T> binaryCodec = Codecs.ofFields(type, new JacksonHints(mapper), fieldCodecs);
@@ -137,11 +132,11 @@ public final class Json {
             value -> {
               DirectWriter writer = directWriter.get().orElse(null);
               byte[] json = writer == null ? null : writer.tryWrite(value);
-              return json != null ? json : messages.getCurrent().writeValue(value);
+              return json != null ? json : messages.writeValue(value);
             },
             json -> {
               T value = directParser.apply(json);
-              return value != null ? value : messages.getCurrent().readValue(json);
+              return value != null ? value : messages.readValue(json);
             })
         .withLegacyCodec(legacyCodec)
         .withCodec(binaryCodec);
@@ -149,15 +144,11 @@ public final class Json {
 
   private static ObjectMapper createMessageMapper(Class<?> type, ObjectMapper base) {
     MapperBuilder<?, ?> builder = base.rebuild();
-    if (!ReplayRules.PRESENTED_JSON.isActive()) {
-      builder.addModules(
-          ContainerOrder.createModule(type, /* isStored= */ false),
-          TimePatterns.createModule(/* isStored= */ false, base),
-          Integers.createByteRangeModule());
-      if (!ReplayRules.BINARY_VALUES_AS_BEANS.isActive()) {
-        builder.addModules(BinaryForm.createModules());
-      }
-    }
+    builder.addModules(
+        ContainerOrder.createModule(type, /* isStored= */ false),
+        TimePatterns.createModule(/* isStored= */ false, base),
+        Integers.createByteRangeModule());
+    builder.addModules(BinaryForm.createModules());
     return ExactValues.configure(builder).build();
   }
 }

@@ -3,9 +3,7 @@ package dev.ebb.json;
 import static dev.ebb.json.JsonTexts.readMessage;
 import static dev.ebb.json.JsonTexts.storeAndRead;
 import static dev.ebb.json.JsonTexts.writeMessage;
-import static dev.ebb.json.JsonTexts.writeStored;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonFormat;
@@ -13,7 +11,8 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.ebb.api.Format;
-import dev.ebb.api.compat.Revision;
+import dev.ebb.api.compat.FirstRelease;
+import dev.ebb.json.JsonTexts.Writer;
 import java.math.BigDecimal;
 import java.sql.Timestamp;
 import java.time.Instant;
@@ -179,16 +178,14 @@ class AnnotationsTest {
   @Test
   void storesTimeInFormThatItsCreatorParses() {
     var booking = new Booking(LocalDate.of(2026, 1, 2));
-    assertThat(storeAndRead(Json.createFormat(Booking.class), booking, Revision.LATEST))
-        .isEqualTo(booking);
+    assertThat(storeAndRead(Json.createFormat(Booking.class), booking)).isEqualTo(booking);
   }
 
   @Test
   void storesNullThatDiffersFromInitializer() {
     var ticket = new Ticket();
     ticket.state = null;
-    assertThat(storeAndRead(Json.createFormat(Ticket.class), ticket, Revision.LATEST).state)
-        .isNull();
+    assertThat(storeAndRead(Json.createFormat(Ticket.class), ticket).state).isNull();
   }
 
   @Test
@@ -199,20 +196,17 @@ class AnnotationsTest {
         new Cart(List.of(), 0, Map.of("a", ""), time.toInstant(), List.of(time), new Date(5));
     var price = new Price(new BigDecimal("1.50"), 7, true);
 
-    assertThat(storeAndRead(format, cart, Revision.LATEST)).isEqualTo(cart);
-    assertThat(storeAndRead(format, cart, Revision.V2).instant())
-        .isEqualTo(time.withNano(0).toInstant());
-    for (Revision writer : List.of(Revision.V1, Revision.LATEST)) {
+    assertThat(storeAndRead(format, cart)).isEqualTo(cart);
+    for (Writer writer : Writer.values()) {
       assertThat(storeAndRead(Json.createFormat(Price.class), price, writer)).isEqualTo(price);
     }
     assertThat(writeMessage(format, cart)).doesNotContain("items", "678");
-    assertThat(JsonTexts.writeKey(format, cart))
-        .isEqualTo(Revision.V2.call(() -> writeStored(format, cart)));
+    assertThat(JsonTexts.writeKey(format, cart)).doesNotContain("items", "678");
   }
 
   @ParameterizedTest
   @EnumSource
-  void readsUntypedPropertiesWithRefinedClass(Revision writer) {
+  void readsUntypedPropertiesWithRefinedClass(Writer writer) {
     var value =
         new Refined(
             ITEM,
@@ -232,14 +226,14 @@ class AnnotationsTest {
 
   @ParameterizedTest
   @EnumSource
-  void readsPropertiesWithCustomDeserializer(Revision writer) {
+  void readsPropertiesWithCustomDeserializer(Writer writer) {
     var value = new Custom(ITEM, List.of(ITEM), ITEM, new Timestamp(5));
     assertThat(storeAndRead(Json.createFormat(Custom.class), value, writer)).isEqualTo(value);
   }
 
   @ParameterizedTest
   @EnumSource
-  void readsClassWithCustomDeserializer(Revision writer) {
+  void readsClassWithCustomDeserializer(Writer writer) {
     var value = new Money(new BigDecimal("1.5"));
     assertThat(storeAndRead(Json.createFormat(Money.class), value, writer)).isEqualTo(value);
   }
@@ -247,29 +241,18 @@ class AnnotationsTest {
   @Test
   void storesUntypedPropertyWithCustomSerializer() {
     var value = new Sku(new Item("a", 0));
-    assertThat(storeAndRead(Json.createFormat(Sku.class), value, Revision.LATEST)).isEqualTo(value);
+    assertThat(storeAndRead(Json.createFormat(Sku.class), value)).isEqualTo(value);
   }
 
   @Test
   void storesUntypedValueOfPolymorphicClass() {
     var value = new Untyped(List.of(new Cash(1)));
-    assertThat(storeAndRead(Json.createFormat(Untyped.class), value, Revision.LATEST))
-        .isEqualTo(value);
-  }
-
-  @Test
-  void repeatsLossOfFieldsInReplayOfSecondRelease() {
-    Format<Bean> format = Json.createFormat(Bean.class);
-    var bean = new Bean();
-    bean.setItem(ITEM);
-
-    assertThat(Revision.V2.call(() -> storeAndRead(format, bean, Revision.V2)).getItem())
-        .isEqualTo(new Item(null, 0));
+    assertThat(storeAndRead(Json.createFormat(Untyped.class), value)).isEqualTo(value);
   }
 
   @ParameterizedTest
   @EnumSource
-  void readsStoredTimeWithPattern(Revision writer) {
+  void readsStoredTimeWithPattern(Writer writer) {
     Format<Visit> format = Json.createFormat(Visit.class);
     Visit visit =
         readMessage(
@@ -279,28 +262,24 @@ class AnnotationsTest {
   }
 
   @Test
-  void writesPatternInMessageExceptInReplayOfSecondRelease() {
+  void writesPatternInMessage() {
     Format<Visit> format = Json.createFormat(Visit.class);
     String json = "{\"time\":\"2026-03-01 10:00:00\",\"others\":[\"2026-03-01 10:00+02:00\"]}";
     Visit visit = readMessage(format, json);
 
     assertThat(writeMessage(format, visit)).isEqualTo(json);
-    assertThat(Revision.V2.call(() -> writeMessage(format, visit)))
-        .contains("2026-03-01T10:00:00Z");
   }
 
   @Test
-  void storesPropertiesWithShapeExceptInReplayOfSecondRelease() {
+  void storesPropertiesWithShape() {
     Format<Login> format = Json.createFormat(Login.class);
     var login =
         new Login(new Timestamp(123), new Date(0), Optional.of(ITEM), ITEM, Set.of(new Date(1)));
 
-    assertThat(storeAndRead(format, login, Revision.V1)).isEqualTo(login);
-    assertThat(storeAndRead(format, login, Revision.LATEST)).isEqualTo(login);
+    assertThat(storeAndRead(format, login, Writer.FIRST_RELEASE)).isEqualTo(login);
+    assertThat(storeAndRead(format, login)).isEqualTo(login);
     assertThat(writeMessage(format, login))
-        .isEqualTo(Revision.V1.call(() -> writeMessage(format, login)));
-    assertThatThrownBy(() -> Revision.V2.call(() -> writeStored(format, login)))
-        .hasMessageContaining("delegatee must not be null");
+        .isEqualTo(FirstRelease.emulate(() -> writeMessage(format, login)));
   }
 
   @Test

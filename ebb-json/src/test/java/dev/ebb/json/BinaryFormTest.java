@@ -10,8 +10,6 @@ import dev.ebb.api.Format;
 import dev.ebb.api.Message;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.DecodingException;
-import dev.ebb.api.compat.ReplayRules;
-import dev.ebb.api.compat.Revision;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -66,12 +64,8 @@ class BinaryFormTest {
   }
 
   @Test
-  void readsTheFormOfTheFourthReleaseAndRepeatsItInAReplay() {
+  void readsTheFormOfTheFourthRelease() {
     assertThat(readMessage(AUDIT, BEAN)).isEqualTo(new Audit(SLICE));
-    assertThat(ReplayRules.BINARY_VALUES_AS_BEANS.isActiveIn(Revision.V4)).isTrue();
-    assertThat(Revision.V4.call(() -> writeMessage(AUDIT, new Audit(SLICE)))).isEqualTo(BEAN);
-    assertThatThrownBy(() -> Revision.V4.call(() -> readMessage(AUDIT, "{\"payload\":\"YWJj\"}")))
-        .isInstanceOf(DecodingException.class);
   }
 
   @Test

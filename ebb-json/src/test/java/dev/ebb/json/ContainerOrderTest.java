@@ -17,7 +17,7 @@ import dev.ebb.api.codec.Encoder;
 import dev.ebb.api.codec.KeyEncoding;
 import dev.ebb.api.codec.SinkEncoding;
 import dev.ebb.api.codec.UnorderedContainer;
-import dev.ebb.api.compat.Revision;
+import dev.ebb.api.compat.FirstRelease;
 import dev.ebb.json.jackson.ElementOrder;
 import java.math.BigDecimal;
 import java.util.Arrays;
@@ -147,7 +147,7 @@ class ContainerOrderTest {
       assertThat(writeMessage(ORDER, order)).isEqualTo(expected);
       assertThat(writeStored(ORDER, order)).isEqualTo(expected);
       assertThat(writeKey(ORDER, order)).isEqualTo(expected);
-      assertThat(storeAndRead(ORDER, order, Revision.LATEST)).isEqualTo(order);
+      assertThat(storeAndRead(ORDER, order)).isEqualTo(order);
     }
   }
 
@@ -169,21 +169,13 @@ class ContainerOrderTest {
     var payments = new Payments(Set.of(new Cash(1), new Cash(2)), Map.of("a", new Cash(3)));
 
     assertThat(readMessage(format, writeMessage(format, payments))).isEqualTo(payments);
-    assertThat(storeAndRead(format, payments, Revision.LATEST)).isEqualTo(payments);
+    assertThat(storeAndRead(format, payments)).isEqualTo(payments);
   }
 
   @Test
   void keepsOrderOfSetThatHasOne() {
     assertThat(writeMessage(TAGS, new Tags(new LinkedHashSet<>(List.of("b", "a")))))
         .isEqualTo("{\"names\":[\"b\",\"a\"]}");
-  }
-
-  @Test
-  void keepsHashOrderInReplays() {
-    var tags = new Tags(new HashSet<>(NAMES));
-    String expected = "{\"names\":[" + joinFormatted(List.copyOf(tags.names()), "\"%s\"") + "]}";
-    assertThat(Revision.V2.call(() -> writeKey(TAGS, tags))).isEqualTo(expected);
-    assertThat(Revision.V2.call(() -> writeMessage(TAGS, tags))).isEqualTo(expected);
   }
 
   /** A key's text may be its message or its {@code toString}, and the text selects the shard. */
@@ -244,7 +236,7 @@ class ContainerOrderTest {
       List<String> names = NAMES.subList(0, size);
       for (Set<String> set : List.of(new HashSet<>(names), new LinkedHashSet<>(names.reversed()))) {
         assertThat(writeInSink(TAGS, new Tags(set)))
-            .isEqualTo(Revision.V2.call(() -> writeMessage(TAGS, new Tags(set))));
+            .isEqualTo(FirstRelease.emulate(() -> writeMessage(TAGS, new Tags(set))));
       }
     }
   }
@@ -257,19 +249,15 @@ class ContainerOrderTest {
         List.of(new HashSet<>(Set.of("a", "b")), new HashMap<>(Map.of("a", 1, "b", 2)))) {
       assertThat(writeInSink(format, new Typed(table)))
           .contains(table.getClass().getName())
-          .isEqualTo(Revision.V2.call(() -> writeMessage(format, new Typed(table))));
+          .isEqualTo(FirstRelease.emulate(() -> writeMessage(format, new Typed(table))));
     }
   }
 
   @Test
-  void keepsOrderOfCollidingElementsInKeyTextsAndReplays() {
+  void keepsOrderOfCollidingElementsInKeyTexts() {
     var tags = new Tags(new HashSet<>(List.of("BB", "Aa")));
 
     assertSameTextAsEarlierReleases(TAGS, tags);
-    for (Revision revision : List.of(Revision.V1, Revision.V2)) {
-      assertThat(revision.call(() -> writeInSink(TAGS, tags)))
-          .isEqualTo("{\"names\":[\"BB\",\"Aa\"]}");
-    }
   }
 
   @Test
@@ -296,7 +284,7 @@ class ContainerOrderTest {
         for (Set<Object> set :
             List.of(new HashSet<>(order), new LinkedHashSet<>(order), Set.copyOf(order))) {
           setKeys.add(writeKey(format, new Untyped(set)));
-          setKeys.add(writeKey(format, storeAndRead(format, new Untyped(set), Revision.LATEST)));
+          setKeys.add(writeKey(format, storeAndRead(format, new Untyped(set))));
         }
         for (Map<String, Integer> map :
             List.<Map<String, Integer>>of(
@@ -313,7 +301,7 @@ class ContainerOrderTest {
   }
 
   @Test
-  void storesSequencedMapInItsOrderExceptInKeysAndReplays() {
+  void storesSequencedMapInItsOrderExceptInKeys() {
     Format<Recent> format = Json.createFormat(Recent.class);
     Recent recent =
         readMessage(
@@ -322,11 +310,9 @@ class ContainerOrderTest {
             {"times":{"z":1,"a":2},"nested":{"y":{"z":1,"a":2},"x":{}},"levels":{"2":1,"1":2}}\
             """);
 
-    assertThat(storeAndRead(format, recent, Revision.LATEST))
+    assertThat(storeAndRead(format, recent))
         .hasToString("Recent[times={z=1, a=2}, nested={x={}, y={z=1, a=2}}, levels={2=1, 1=2}]");
-    assertThat(writeKey(format, recent))
-        .isEqualTo(Revision.V2.call(() -> writeStored(format, recent)))
-        .startsWith("{\"times\":{\"a\":2,\"z\":1}");
+    assertThat(writeKey(format, recent)).startsWith("{\"times\":{\"a\":2,\"z\":1}");
   }
 
   private static <T> void assertSameTextAsEarlierReleases(Format<T> format, T value) {
@@ -342,9 +328,7 @@ class ContainerOrderTest {
               writeMessage(format, stored),
               stored.toString());
         };
-    assertThat(texts.get())
-        .isEqualTo(Revision.V1.call(texts::get))
-        .isEqualTo(Revision.V2.call(texts::get));
+    assertThat(texts.get()).isEqualTo(FirstRelease.emulate(texts::get));
   }
 
   @Test
@@ -416,7 +400,7 @@ class ContainerOrderTest {
     for (Months value : List.of(months, readMessage(format, expected))) {
       assertThat(writeMessage(format, value)).isEqualTo(expected);
       assertThat(writeInSink(format, value)).isEqualTo(expected);
-      assertThat(storeAndRead(format, value, Revision.LATEST)).isEqualTo(months);
+      assertThat(storeAndRead(format, value)).isEqualTo(months);
     }
   }
 

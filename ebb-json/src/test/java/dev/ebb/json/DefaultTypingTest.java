@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ebb.api.Format;
 import dev.ebb.api.compat.LegacyForm;
-import dev.ebb.api.compat.Revision;
+import dev.ebb.json.JsonTexts.Writer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -29,17 +29,17 @@ class DefaultTypingTest {
 
   @ParameterizedTest
   @EnumSource
-  void readsStoredContainers(Revision revision) {
+  void readsStoredContainers(Writer writer) {
     var labels = new Labels(new HashMap<>(Map.of("a", "1")), new HashSet<>(Set.of("b")));
 
-    assertThat(storeAndRead(createFormat(Labels.class), labels, revision)).isEqualTo(labels);
+    assertThat(storeAndRead(createFormat(Labels.class), labels, writer)).isEqualTo(labels);
   }
 
   @Test
   void readsUntypedListOfFirstRelease() {
     var list = new UntypedList(new ArrayList<>(List.of("a")));
 
-    for (Revision writer : Revision.values()) {
+    for (Writer writer : Writer.values()) {
       assertThat(
               LegacyForm.decodeAfterFirstRelease(
                   () -> storeAndRead(createFormat(UntypedList.class), list, writer)))
@@ -51,7 +51,7 @@ class DefaultTypingTest {
   void keepsListThatResemblesTypeIdInOtherTasks() {
     var list = new UntypedList(List.of(ArrayList.class.getName(), List.of("a")));
 
-    assertThat(storeAndRead(createFormat(UntypedList.class), list, Revision.V3)).isEqualTo(list);
+    assertThat(storeAndRead(createFormat(UntypedList.class), list)).isEqualTo(list);
   }
 
   private static <T> Format<T> createFormat(Class<T> type) {

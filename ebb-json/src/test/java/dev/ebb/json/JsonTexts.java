@@ -4,10 +4,15 @@ import dev.ebb.api.Format;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.api.codec.KeyEncoding;
-import dev.ebb.api.compat.Revision;
+import dev.ebb.api.compat.FirstRelease;
 
 /** Converts values to and from the text of their JSON forms. */
 final class JsonTexts {
+  enum Writer {
+    FIRST_RELEASE,
+    CURRENT
+  }
+
   private JsonTexts() {}
 
   static <T> T readMessage(Format<T> format, String json) {
@@ -28,8 +33,19 @@ final class JsonTexts {
     return Codecs.STRING.fromByteArray(encoder.toByteArray());
   }
 
-  /** Returns what the latest revision reads after {@code writer} has stored {@code value}. */
-  static <T> T storeAndRead(Format<T> format, T value, Revision writer) {
-    return format.fromByteArray(writer.call(() -> format.toByteArray(value)));
+  static <T> T storeAndRead(Format<T> format, T value) {
+    return format.fromByteArray(format.toByteArray(value));
+  }
+
+  /** Returns what is read after {@code writer} has stored {@code value}. */
+  static <T> T storeAndRead(Format<T> format, T value, Writer writer) {
+    return writer == Writer.CURRENT
+        ? storeAndRead(format, value)
+        : format.fromByteArray(FirstRelease.emulate(() -> format.toByteArray(value)));
+  }
+
+  /** Reads a value that an earlier release has stored as {@code json}. */
+  static <T> T readStored(Format<T> format, String json) {
+    return format.fromByteArray(Codecs.STRING.toByteArray(json));
   }
 }

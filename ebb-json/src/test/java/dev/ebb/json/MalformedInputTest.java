@@ -9,7 +9,6 @@ import dev.ebb.api.Format;
 import dev.ebb.api.Message;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.DecodingException;
-import dev.ebb.api.compat.Revision;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -45,12 +44,6 @@ class MalformedInputTest {
   void readsEveryNumberThatFits() {
     assertThat(readMessage(READING, "{\"level\":-128.0,\"count\":17.0,\"levels\":[127]}"))
         .isEqualTo(new Reading((byte) -128, (short) 17, List.of((byte) 127), null));
-  }
-
-  @Test
-  void readsUnsignedByteInReplayOfEarlierRevision() {
-    assertThat(Revision.V2.call(() -> readMessage(READING, "{\"level\":255,\"count\":0}")).level())
-        .isEqualTo((byte) -1);
   }
 
   static Stream<Bytes> listMalformedEvents() {

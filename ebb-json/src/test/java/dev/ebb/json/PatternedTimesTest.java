@@ -13,7 +13,6 @@ import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.ebb.api.Format;
-import dev.ebb.api.compat.Revision;
 import java.time.Duration;
 import java.time.LocalDateTime;
 import java.util.AbstractList;
@@ -397,12 +396,9 @@ class PatternedTimesTest {
   void storesWholeTime(Object value) {
     Format<Object> format = Json.createFormat((Class<Object>) value.getClass());
 
-    assertThat(storeAndRead(format, value, Revision.LATEST))
-        .usingRecursiveComparison()
-        .isEqualTo(value);
+    assertThat(storeAndRead(format, value)).usingRecursiveComparison().isEqualTo(value);
     assertThat(writeMessage(format, value)).doesNotContain(":30");
     assertThat(writeKey(format, value)).doesNotContain(":30");
-    assertThat(Revision.V2.call(() -> writeStored(format, value))).doesNotContain(":30");
   }
 
   @Test
@@ -410,8 +406,7 @@ class PatternedTimesTest {
     Format<Event> format = Json.createUnionFormat(Event.class, "type", null);
     var click = new Click(Set.of(TIME, MINUTE));
 
-    assertThat(storeAndRead(format, click, Revision.LATEST)).isEqualTo(click);
-    assertThat(storeAndRead(format, click, Revision.V2)).isEqualTo(new Click(Set.of(MINUTE)));
+    assertThat(storeAndRead(format, click)).isEqualTo(click);
   }
 
   @Test
@@ -454,7 +449,7 @@ class PatternedTimesTest {
   void keepsOrderOfPatchedSet() {
     var stops = new StopSet(new HashSet<>(createStops()));
     Format<StopSet> format = Json.createFormat(StopSet.class);
-    StopSet restored = storeAndRead(format, stops, Revision.LATEST);
+    StopSet restored = storeAndRead(format, stops);
 
     assertThat(restored.stops()).containsExactlyElementsOf(stops.stops());
     assertThat(writeStored(format, restored)).isEqualTo(writeStored(format, stops));
@@ -483,7 +478,7 @@ class PatternedTimesTest {
     }
     Format<CountedSlots> format = Json.createFormat(CountedSlots.class);
 
-    assertThat(storeAndRead(format, new CountedSlots(slots), Revision.LATEST).slots())
+    assertThat(storeAndRead(format, new CountedSlots(slots)).slots())
         .extracting(slot -> slot.arrival.time())
         .containsExactly(TIME.plusSeconds(1), TIME.plusSeconds(2), TIME.plusSeconds(3));
   }
@@ -497,8 +492,7 @@ class PatternedTimesTest {
       times.add(new Annotated(TIME.plusSeconds(40L * index)));
       groups.add(new HashSet<>(times));
 
-      assertThat(storeAndRead(format, new TimeGroups(groups), Revision.LATEST).groups())
-          .isEqualTo(groups);
+      assertThat(storeAndRead(format, new TimeGroups(groups)).groups()).isEqualTo(groups);
     }
   }
 
@@ -506,7 +500,7 @@ class PatternedTimesTest {
   void keepsDefaultOfIgnoredSet() {
     var slot = new TaggedSlot();
     slot.tags = Set.of("a");
-    TaggedSlot restored = storeAndRead(Json.createFormat(TaggedSlot.class), slot, Revision.LATEST);
+    TaggedSlot restored = storeAndRead(Json.createFormat(TaggedSlot.class), slot);
 
     assertThat(restored.arrival.time()).isEqualTo(TIME);
     assertThat(restored.tags).containsExactlyInAnyOrder("a", "b");
@@ -533,9 +527,7 @@ class PatternedTimesTest {
     }
     Format<LinkedSlots> format = Json.createFormat(LinkedSlots.class);
 
-    assertThat(
-            storeAndRead(format, new LinkedSlots(new LinkedHashSet<>(slots)), Revision.LATEST)
-                .slots())
+    assertThat(storeAndRead(format, new LinkedSlots(new LinkedHashSet<>(slots))).slots())
         .extracting(slot -> slot.arrival.time())
         .hasSameSizeAs(slots)
         .containsOnly(TIME);
@@ -568,7 +560,7 @@ class PatternedTimesTest {
       storedTexts.add(writeStored(format, new NumberedSlots(slots)));
 
       assertThat(storedTexts).hasSize(1);
-      assertThat(storeAndRead(format, new NumberedSlots(slots), Revision.LATEST).slots())
+      assertThat(storeAndRead(format, new NumberedSlots(slots)).slots())
           .extracting(slot -> slot.visit.time())
           .containsExactlyInAnyOrderElementsOf(times);
     }
@@ -585,7 +577,7 @@ class PatternedTimesTest {
     }
     Format<PrefixedSlots> format = Json.createFormat(PrefixedSlots.class);
 
-    assertThat(storeAndRead(format, new PrefixedSlots(slots), Revision.LATEST).slots())
+    assertThat(storeAndRead(format, new PrefixedSlots(slots)).slots())
         .extracting(slot -> new Stop(slot.getName(), slot.getArrival()))
         .containsExactlyInAnyOrderElementsOf(createStops());
   }
@@ -598,15 +590,14 @@ class PatternedTimesTest {
     }
     Format<CodedStops> format = Json.createFormat(CodedStops.class);
 
-    assertThat(storeAndRead(format, new CodedStops(stops), Revision.LATEST).stops())
-        .isEqualTo(stops);
+    assertThat(storeAndRead(format, new CodedStops(stops)).stops()).isEqualTo(stops);
   }
 
   @Test
   void resetsCachedHashCodeOfPatchedElement() {
     var slot = new LazyHashSlot(new Annotated(TIME));
     Format<LazyHashSlots> format = Json.createFormat(LazyHashSlots.class);
-    LazyHashSlots restored = storeAndRead(format, new LazyHashSlots(Set.of(slot)), Revision.LATEST);
+    LazyHashSlots restored = storeAndRead(format, new LazyHashSlots(Set.of(slot)));
 
     assertThat(restored.slots().contains(slot)).isTrue();
   }
@@ -625,8 +616,7 @@ class PatternedTimesTest {
 
   @Test
   void recomputesValueThatConstructorDerivesFromTime() {
-    Rental stored =
-        storeAndRead(Json.createFormat(Rental.class), new Rental(TIME), Revision.LATEST);
+    Rental stored = storeAndRead(Json.createFormat(Rental.class), new Rental(TIME));
 
     assertThat(stored.start).isEqualTo(TIME);
     assertThat(stored.end).isEqualTo(TIME.plusHours(1));
@@ -639,7 +629,7 @@ class PatternedTimesTest {
   void recomputesDerivedValueWithoutMatchingConstructor() {
     var rental = new TextRental(TIME.toString());
 
-    assertThat(storeAndRead(Json.createFormat(TextRental.class), rental, Revision.LATEST).end)
+    assertThat(storeAndRead(Json.createFormat(TextRental.class), rental).end)
         .isEqualTo(TIME.plusHours(1));
   }
 
@@ -666,7 +656,7 @@ class PatternedTimesTest {
   void givesNoPartOfTheValueToAConstructorThatModifiesIt() {
     var shipment = new Shipment(new Annotated(TIME), new ArrayList<>(List.of("book")));
 
-    Shipment stored = storeAndRead(Json.createFormat(Shipment.class), shipment, Revision.LATEST);
+    Shipment stored = storeAndRead(Json.createFormat(Shipment.class), shipment);
 
     assertThat(stored.items).containsExactly("book", "shipping");
     assertThat(stored.second).isEqualTo(TIME.getSecond());
@@ -677,15 +667,14 @@ class PatternedTimesTest {
     var reservation = new Reservation(new Annotated(TIME), new Annotated(TIME.plusHours(1)));
     var format = Json.createFormat(Reservation.class);
 
-    assertThat(storeAndRead(format, reservation, Revision.LATEST).second)
-        .isEqualTo(TIME.getSecond());
+    assertThat(storeAndRead(format, reservation).second).isEqualTo(TIME.getSecond());
   }
 
   @Test
   void recomputesValueWithConstructorThatTakesSupertype() {
     var shift = new WorkShift(new Annotated(TIME), List.of("note"));
 
-    assertThat(storeAndRead(Json.createFormat(WorkShift.class), shift, Revision.LATEST).second)
+    assertThat(storeAndRead(Json.createFormat(WorkShift.class), shift).second)
         .isEqualTo(TIME.getSecond());
   }
 
@@ -694,14 +683,13 @@ class PatternedTimesTest {
     var checkpoint = new Checkpoint();
     checkpoint.setArrival(new Annotated(TIME));
 
-    assertThat(
-            storeAndRead(Json.createFormat(Checkpoint.class), checkpoint, Revision.LATEST).second)
+    assertThat(storeAndRead(Json.createFormat(Checkpoint.class), checkpoint).second)
         .isEqualTo(TIME.getSecond());
   }
 
   @Test
   void storesPatternIfNoFieldHoldsTime() {
-    assertThat(storeAndRead(Json.createFormat(Derived.class), new Derived(90), Revision.LATEST))
+    assertThat(storeAndRead(Json.createFormat(Derived.class), new Derived(90)))
         .extracting(derived -> derived.seconds() / 60)
         .isEqualTo(1L);
   }
@@ -709,13 +697,13 @@ class PatternedTimesTest {
   @Test
   @ExpectedToFail(value = "No field holds the time", withExceptions = AssertionError.class)
   void storesWholeTimeThatGetterComputes() {
-    assertThat(storeAndRead(Json.createFormat(Derived.class), new Derived(90), Revision.LATEST))
+    assertThat(storeAndRead(Json.createFormat(Derived.class), new Derived(90)))
         .isEqualTo(new Derived(90));
   }
 
   private static EagerHashSlot restoreEagerHashSlot() {
     var slot = new EagerHashSlot(new Annotated(TIME));
-    return storeAndRead(Json.createFormat(EagerHashSlot.class), slot, Revision.LATEST);
+    return storeAndRead(Json.createFormat(EagerHashSlot.class), slot);
   }
 
   private static List<Stop> createStops() {

@@ -10,7 +10,7 @@ import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.fasterxml.jackson.annotation.JsonValue;
 import dev.ebb.api.Format;
 import dev.ebb.api.codec.Codecs;
-import dev.ebb.api.compat.Revision;
+import dev.ebb.api.compat.FirstRelease;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.sql.Timestamp;
@@ -273,12 +273,12 @@ class StoredFormTest {
   }
 
   @Test
-  void writesFieldsOfRootSubclassExceptInLegacyReplay() {
+  void writesFieldsOfRootSubclassExceptInFirstRelease() {
     Format<Vehicle> format = Json.createFormat(Vehicle.class);
 
     assertThat(format.toMessage(new Truck()))
         .isEqualTo(Format.TEXT.toMessage("{\"loadKg\":7,\"wheelCount\":4}"));
-    assertThat(Revision.V1.call(() -> format.toMessage(new Truck())))
+    assertThat(FirstRelease.emulate(() -> format.toMessage(new Truck())))
         .isEqualTo(Format.TEXT.toMessage("{\"wheelCount\":4}"));
   }
 
@@ -312,7 +312,7 @@ class StoredFormTest {
   private static <T> void assertPlainJson(Class<T> type, T value, String expectedJson) {
     Format<T> format = Json.createFormat(type);
     assertThat(Format.TEXT.readValue(format.toMessage(value))).isEqualTo(expectedJson);
-    assertThat(Codecs.STRING.fromByteArray(Revision.V1.call(() -> format.toByteArray(value))))
+    assertThat(Codecs.STRING.fromByteArray(FirstRelease.emulate(() -> format.toByteArray(value))))
         .isEqualTo(expectedJson);
   }
 }

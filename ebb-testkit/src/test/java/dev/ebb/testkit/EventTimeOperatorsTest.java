@@ -17,8 +17,6 @@ import dev.ebb.api.Pipeline;
 import dev.ebb.api.WindowedStream;
 import dev.ebb.api.Windows;
 import dev.ebb.api.codec.Codecs;
-import dev.ebb.api.compat.ReplayRules;
-import dev.ebb.api.compat.Revision;
 import dev.ebb.api.state.SortedMapState;
 import dev.ebb.cluster.TaskId;
 import java.time.Duration;
@@ -29,7 +27,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
-import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** What {@link EventTimeModelTest} does not cover: processing time, failures and bad arguments. */
@@ -165,11 +162,9 @@ class EventTimeOperatorsTest {
     assertThat(cluster.getTexts("out")).containsExactly("a 1 x", "a 2 x");
   }
 
-  @ParameterizedTest
-  @EnumSource(names = {"V4", "V5"})
-  void deduplicatesRecordsThatWaitedForPausedTaskByTheirSendTimes(Revision revision) {
+  @Test
+  void deduplicatesRecordsThatWaitedForPausedTaskByTheirSendTimes() {
     ManualCluster cluster = createDeduplication();
-    cluster.revision = revision;
     cluster.sendTexts(SOURCE, List.of("a 1 x"));
     cluster.advanceTime(500);
     cluster.pausedTasks.add(new TaskId(1, 0));
@@ -179,25 +174,7 @@ class EventTimeOperatorsTest {
     cluster.pausedTasks.clear();
     cluster.runUntilIdle();
 
-    assertThat(cluster.getTexts("out"))
-        .hasSize(ReplayRules.DEDUPLICATION_BY_TASK_TIME.isActiveIn(revision) ? 2 : 1);
-  }
-
-  @Test
-  void dropsDuplicateOfRecordThatAnEarlierRevisionHasEmitted() {
-    ManualCluster cluster = createDeduplication();
-    cluster.revision = Revision.V4;
-    cluster.sendTexts(SOURCE, List.of("a 1 x"));
-    cluster.runUntilIdle();
-
-    cluster.revision = Revision.V5;
-    for (String text : List.of("a 2 x", "a 3 x")) {
-      cluster.advanceTime(700);
-      cluster.sendTexts(SOURCE, List.of(text));
-      cluster.runUntilIdle();
-    }
-
-    assertThat(cluster.getTexts("out")).containsExactly("a 1 x", "a 3 x");
+    assertThat(cluster.getTexts("out")).hasSize(1);
   }
 
   @Test

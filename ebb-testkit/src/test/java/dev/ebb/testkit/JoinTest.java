@@ -9,8 +9,6 @@ import dev.ebb.api.Stream;
 import dev.ebb.api.WindowResult;
 import dev.ebb.api.Windows;
 import dev.ebb.api.codec.Codecs;
-import dev.ebb.api.compat.ReplayRules;
-import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.TaskId;
 import java.time.Duration;
 import java.util.List;
@@ -20,7 +18,6 @@ import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A join keeps a record until its inputs have confirmed the end of the record's interval. */
@@ -88,29 +85,6 @@ class JoinTest {
   }
 
   @Test
-  void keepsRecordThatAnEarlierReleaseStoredUntilItsConfirmation() {
-    var cluster = new ManualCluster(1, defineJoin((_, texts) -> texts));
-    var right = new TaskId(1, 0);
-    cluster.revision = Revision.V3;
-    cluster.pausedTasks.add(right);
-    for (String text : List.of("expired-in-replay", "a")) {
-      cluster.timeMs += WITHIN.toMillis();
-      cluster.sendTexts(LEFT, List.of(text));
-      cluster.runRound();
-    }
-
-    cluster.revision = Revision.LATEST;
-    cluster.advanceTime(PAUSE_MS);
-    cluster.pausedTasks.clear();
-    for (String text : List.of("b", "c")) {
-      cluster.sendTexts(right, List.of(text));
-      cluster.runUntilIdle();
-    }
-
-    assertThat(cluster.getTexts("out")).containsExactly("ab");
-  }
-
-  @Test
   void waitsForConnectorThatIsBehind() {
     try (TestDriver driver = TestDriver.startStages(defineJoin((_, texts) -> texts))) {
       TestSource source = driver.connectSource("right", 1);
@@ -140,9 +114,8 @@ class JoinTest {
     }
   }
 
-  @ParameterizedTest
-  @EnumSource(names = {"V4", "V5"})
-  void keepsEachFailedPairForItsReplay(Revision revision) {
+  @Test
+  void keepsEachFailedPairForItsReplay() {
     var isBroken = new AtomicBoolean(true);
     BinaryOperator<String> joiner =
         (left, right) -> {
@@ -152,7 +125,6 @@ class JoinTest {
           return left + right;
         };
     var cluster = new ManualCluster(1, defineJoin((_, texts) -> texts, joiner));
-    cluster.revision = revision;
     cluster.sendTexts(LEFT, List.of("a", "b"));
     cluster.sendTexts(new TaskId(1, 0), List.of("x", "y"));
     cluster.sendTexts(LEFT, List.of("c"));
@@ -163,10 +135,7 @@ class JoinTest {
     cluster.advanceTime(PAUSE_MS);
 
     assertThat(cluster.getTexts("out"))
-        .containsExactlyInAnyOrderElementsOf(
-            ReplayRules.FAILED_JOIN_RECORDS.isActiveIn(revision)
-                ? List.of("ay", "by", "cy")
-                : List.of("ax", "bx", "cx", "ay", "by", "cy"));
+        .containsExactlyInAnyOrder("ax", "bx", "cx", "ay", "by", "cy");
     assertThat(cluster.listUsedTables()).noneMatch(name -> name.endsWith(".failed"));
   }
 

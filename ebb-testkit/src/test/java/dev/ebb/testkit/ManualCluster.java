@@ -6,7 +6,6 @@ import dev.ebb.api.Pipeline;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
-import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.metadata.Layout;
 import dev.ebb.cluster.metadata.ShardCounts;
@@ -53,7 +52,6 @@ final class ManualCluster {
   long timeMs = START_MS;
   long maxBlockBytes;
   int changelogReplayCount;
-  Revision revision = Revision.LATEST;
   OptionalInt maxEventTimeCalls = OptionalInt.empty();
 
   /** If present, it causes cache misses, yields, restarts and replays of logged effects. */
@@ -302,7 +300,6 @@ final class ManualCluster {
     }
 
     private void executeBlock(List<String> texts, List<Handoff> handoffs) {
-      executor.setRevision(revision);
       maxEventTimeCalls.ifPresent(executor::limitEventTimeCalls);
       executor.beginBlock(nextBlockNumber, timeMs);
       executor.offerWatermarks(blockWatermarks);

@@ -9,7 +9,6 @@ import dev.ebb.api.Pipeline;
 import dev.ebb.api.WindowUpdate;
 import dev.ebb.api.Windows;
 import dev.ebb.api.codec.Codecs;
-import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.TaskId;
 import java.time.Duration;
 import java.util.List;
@@ -80,17 +79,13 @@ class SilentTopicTest {
     }
   }
 
-  /** Revision 4 passes every idle stage, and so shows that it had these results right. */
   @ParameterizedTest
   @EnumSource
   void keepsBacklogWithinOneWindowOfTheUnion(FirstStages first) {
     Stages stages = uniteInWindows(first, createWindows(LONG_WINDOW_MS, LONG_WINDOW_MS));
     var silence = new Silence(4500, 9000, /* hasBacklog= */ true);
 
-    if (first != FirstStages.SLIDING) { // Those were late in the next window without any silence.
-      assertSameResults(stages, silence, Revision.V4, /* faults= */ null);
-    }
-    assertSameResults(stages, silence, Revision.V5, new Random(1));
+    assertSameResults(stages, silence, new Random(1));
   }
 
   @ParameterizedTest
@@ -103,8 +98,7 @@ class SilentTopicTest {
             new Silence(
                 random.nextLong(3000, 7000), random.nextLong(1500, 9000), /* hasBacklog= */ false);
 
-        assertSameResults(
-            uniteInWindows(first, union), silence, Revision.V5, run % 2 == 0 ? null : random);
+        assertSameResults(uniteInWindows(first, union), silence, run % 2 == 0 ? null : random);
       }
     }
   }
@@ -116,8 +110,8 @@ class SilentTopicTest {
     Stages stages = uniteInWindows(first, createWindows(LONG_WINDOW_MS, LONG_WINDOW_MS));
     var silence = new Silence(4500, 12_600, /* hasBacklog= */ false, List.of(4200L));
 
-    assertSameResults(stages, silence, Revision.V5, /* faults= */ null);
-    assertSameResults(stages, silence, Revision.V5, new Random(1));
+    assertSameResults(stages, silence, /* faults= */ null);
+    assertSameResults(stages, silence, new Random(1));
   }
 
   /** The live topic has passed the window of both delayed records during the silence. */
@@ -126,10 +120,8 @@ class SilentTopicTest {
     Stages stages = uniteInWindows(FirstStages.TUMBLING, createWindows(4000, 4000));
     var silence = new Silence(4500, 9000, /* hasBacklog= */ false, List.of(8100L, 8400L));
 
-    ManualCluster expected =
-        runStages(stages, silence, LONG_TIMEOUT, Revision.V5, /* faults= */ null);
-    ManualCluster actual =
-        runStages(stages, silence, SHORT_TIMEOUT, Revision.V5, /* faults= */ null);
+    ManualCluster expected = runStages(stages, silence, LONG_TIMEOUT, /* faults= */ null);
+    ManualCluster actual = runStages(stages, silence, SHORT_TIMEOUT, /* faults= */ null);
 
     assertThat(actual.getTexts("first-results"))
         .isNotEmpty()
@@ -152,10 +144,7 @@ class SilentTopicTest {
                     .map("start", update -> update.window().startMs(), Codecs.LONG));
 
     assertSameResults(
-        stages,
-        new Silence(10_500, 6000, /* hasBacklog= */ false),
-        Revision.V5,
-        /* faults= */ null);
+        stages, new Silence(10_500, 6000, /* hasBacklog= */ false), /* faults= */ null);
   }
 
   /** The timers of an inner join only delete records, so no later stage needs them. */
@@ -164,23 +153,17 @@ class SilentTopicTest {
     assertSameResults(
         (silent, live) -> joinVersions(live, joinWithItself(silent)),
         new Silence(4500, 9000, /* hasBacklog= */ true),
-        Revision.V5,
         /* faults= */ null);
   }
 
-  private static void assertSameResults(
-      Stages stages, Silence silence, Revision revision, @Nullable Random faults) {
-    ManualCluster expected = runStages(stages, silence, LONG_TIMEOUT, revision, /* faults= */ null);
-    ManualCluster actual = runStages(stages, silence, SHORT_TIMEOUT, revision, faults);
+  private static void assertSameResults(Stages stages, Silence silence, @Nullable Random faults) {
+    ManualCluster expected = runStages(stages, silence, LONG_TIMEOUT, /* faults= */ null);
+    ManualCluster actual = runStages(stages, silence, SHORT_TIMEOUT, faults);
 
     assertThat(listResults(expected)).isNotEmpty();
     assertThat(expected.getTexts(Pipeline.DEAD_LETTER_TOPIC)).isEmpty();
-    assertThat(actual.getTexts(Pipeline.DEAD_LETTER_TOPIC))
-        .as("%s at %s", silence, revision)
-        .isEmpty();
-    assertThat(listResults(actual))
-        .as("%s at %s", silence, revision)
-        .isEqualTo(listResults(expected));
+    assertThat(actual.getTexts(Pipeline.DEAD_LETTER_TOPIC)).as("%s", silence).isEmpty();
+    assertThat(listResults(actual)).as("%s", silence).isEqualTo(listResults(expected));
   }
 
   private static List<String> listResults(ManualCluster cluster) {
@@ -192,11 +175,7 @@ class SilentTopicTest {
   }
 
   private static ManualCluster runStages(
-      Stages stages,
-      Silence silence,
-      Duration idleTimeout,
-      Revision revision,
-      @Nullable Random faults) {
+      Stages stages, Silence silence, Duration idleTimeout, @Nullable Random faults) {
     var cluster =
         new ManualCluster(
             SHARD_COUNT,
@@ -206,7 +185,6 @@ class SilentTopicTest {
                         trackTimes(pipeline, "silent", idleTimeout),
                         trackTimes(pipeline, "live", idleTimeout))
                     .sinkTo("unchecked", _ -> Format.TEXT.toMessage("")));
-    cluster.revision = revision;
     cluster.faults = faults;
     sendCurrentTimes(cluster, silence.startOffsetMs, 0, 1);
     long silenceStartMs = cluster.timeMs;

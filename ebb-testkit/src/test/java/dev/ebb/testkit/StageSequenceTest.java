@@ -11,17 +11,13 @@ import dev.ebb.api.Pipeline;
 import dev.ebb.api.WindowResult;
 import dev.ebb.api.Windows;
 import dev.ebb.api.codec.Codecs;
-import dev.ebb.api.compat.ReplayRules;
-import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.TaskId;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.function.BiFunction;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -111,24 +107,11 @@ class StageSequenceTest {
   @EnumSource
   void givesSameResultsWhetherOrNotPausedTopicsTurnIdle(Shape shape) {
     for (int seed = 0; seed < 4; seed++) {
-      List<String> expected = runWithPauses(shape, LONG_TIMEOUT, Revision.LATEST, seed);
+      List<String> expected = runWithPauses(shape, LONG_TIMEOUT, seed);
 
       assertThat(expected).isNotEmpty().doesNotContain("dead letter");
-      assertThat(runWithPauses(shape, SHORT_TIMEOUT, Revision.LATEST, seed))
-          .as("seed %d", seed)
-          .isEqualTo(expected);
+      assertThat(runWithPauses(shape, SHORT_TIMEOUT, seed)).as("seed %d", seed).isEqualTo(expected);
     }
-  }
-
-  @ParameterizedTest
-  @EnumSource
-  void replaysEarlierBlocksThatPassedIdleStages(Shape shape) {
-    assertThat(ReplayRules.SKIPPED_IDLE_STAGES.isActiveIn(Revision.V4)).isTrue();
-    assertThat(LongStream.range(0, 4))
-        .anyMatch(
-            seed ->
-                !runWithPauses(shape, SHORT_TIMEOUT, Revision.V4, seed)
-                    .equals(runWithPauses(shape, LONG_TIMEOUT, Revision.V4, seed)));
   }
 
   @ParameterizedTest
@@ -146,9 +129,8 @@ class StageSequenceTest {
   }
 
   /** The second partition of the first topic has no records. */
-  @ParameterizedTest
-  @EnumSource(names = {"V4", "V5"})
-  void waitsForOtherPartitionsOnlyByTheTimeoutOfTheirTopic(Revision revision) {
+  @Test
+  void waitsForOtherPartitionsOnlyByTheTimeoutOfTheirTopic() {
     var cluster =
         new ManualCluster(
             SHARD_COUNT,
@@ -159,7 +141,6 @@ class StageSequenceTest {
               countWindows("other", second, 1000)
                   .sinkTo("other-out", _ -> Format.TEXT.toMessage(""));
             });
-    cluster.revision = revision;
     cluster.advanceTime(STEP_MS);
 
     for (int step = 0; step < 20; step++) {
@@ -167,8 +148,7 @@ class StageSequenceTest {
       cluster.advanceTime(STEP_MS);
     }
 
-    assertThat(cluster.getTexts("out").isEmpty())
-        .isEqualTo(ReplayRules.PIPELINE_WIDE_HOLDS.isActiveIn(revision));
+    assertThat(cluster.getTexts("out")).isNotEmpty();
   }
 
   @Test
@@ -194,16 +174,13 @@ class StageSequenceTest {
     assertThat(cluster.getTexts("out")).contains(text);
   }
 
-  /** The uploads end within windows, and the level is raised between two of them. */
+  /** The uploads end within windows. */
   @ParameterizedTest
-  @CsvSource({"0, false", "0, true", "1, false", "2, true"})
-  void countsPeriodicUploadsWhoseResultsAreJoinedWithLiveTopic(
-      int raiseIndex, boolean hasSecondWindow) {
+  @ValueSource(booleans = {false, true})
+  void countsPeriodicUploadsWhoseResultsAreJoinedWithLiveTopic(boolean hasSecondWindow) {
     ManualCluster cluster = createJoinedCounts(hasSecondWindow);
-    cluster.revision = Revision.V4;
     long firstMs = cluster.timeMs;
     for (int upload = 0; upload < 6; upload++) {
-      cluster.revision = upload < raiseIndex ? Revision.V4 : Revision.V5;
       cluster.restartTasks();
       uploadAfterPause(cluster, 19 * STEP_MS);
     }
@@ -252,10 +229,9 @@ class StageSequenceTest {
     assertThat(cluster.timeMs - lastJoinedMs).isLessThan(2 * WINDOW_MS);
   }
 
-  @ParameterizedTest
-  @EnumSource(names = {"V4", "V5"})
-  void keepsJoiningLaggingTopicWhenTheOtherTurnsIdle(Revision revision) {
-    assertThat(measureJoinLagMs(revision)).isLessThan(2 * WINDOW_MS);
+  @Test
+  void keepsJoiningLaggingTopicWhenTheOtherTurnsIdle() {
+    assertThat(measureJoinLagMs()).isLessThan(2 * WINDOW_MS);
   }
 
   @ParameterizedTest
@@ -264,16 +240,9 @@ class StageSequenceTest {
     for (long sizeMs : new long[] {1200, 1500, 2400}) {
       for (long slideMs : new long[] {200, 500, 600}) {
         var next = new Windows.Sliding(sizeMs, slideMs);
-        assertThat(countLateResults(first, next, Revision.LATEST)).as("%s", next).isZero();
+        assertThat(countLateResults(first, next)).as("%s", next).isZero();
       }
     }
-  }
-
-  @ParameterizedTest
-  @MethodSource("listFirstWindows")
-  void replaysEarlierBlocksWhoseResultsWereLate(Windows first) {
-    assertThat(ReplayRules.UNLAGGED_SLIDING_WINDOWS.isActiveIn(Revision.V4)).isTrue();
-    assertThat(countLateResults(first, new Windows.Sliding(1200, 200), Revision.V4)).isPositive();
   }
 
   static List<Windows> listFirstWindows() {
@@ -328,7 +297,7 @@ class StageSequenceTest {
    * Returns the age of the last joined record, 15 s after the topic of the versions has stopped.
    * The other topic stays active, lags by {@code WINDOW_MS}, and has an idle timeout of 30 s.
    */
-  private static long measureJoinLagMs(Revision revision) {
+  private static long measureJoinLagMs() {
     var cluster =
         new ManualCluster(
             SHARD_COUNT,
@@ -342,7 +311,6 @@ class StageSequenceTest {
                   .leftJoin("join", (time, _) -> time.toString(), Codecs.STRING)
                   .sinkTo("out", Format.TEXT::toMessage);
             });
-    cluster.revision = revision;
     long stopMs = cluster.timeMs + 35_000; // The hold at the start has ended by then.
     while (cluster.timeMs < stopMs + 15_000) {
       if (cluster.timeMs < stopMs) {
@@ -360,7 +328,7 @@ class StageSequenceTest {
     }
   }
 
-  private static int countLateResults(Windows first, Windows next, Revision revision) {
+  private static int countLateResults(Windows first, Windows next) {
     var cluster =
         new ManualCluster(
             1,
@@ -371,7 +339,6 @@ class StageSequenceTest {
                     .window(next, part -> part.window().startMs())
                     .aggregate("total", WindowResult::value, Long::sum, Codecs.LONG)
                     .sinkTo("out", _ -> Format.TEXT.toMessage("")));
-    cluster.revision = revision;
     // Each session has four records, and lasts 550 ms.
     for (long timeMs = 10_000; timeMs < 20_000; timeMs += timeMs % 700 == 500 ? 400 : 100) {
       cluster.sendTexts(new TaskId(0, 0), List.of(Long.toString(timeMs)));
@@ -381,10 +348,8 @@ class StageSequenceTest {
   }
 
   /** Returns the sorted outputs of two ordered, current topics that pause, alone and together. */
-  private static List<String> runWithPauses(
-      Shape shape, Duration idleTimeout, Revision revision, long seed) {
+  private static List<String> runWithPauses(Shape shape, Duration idleTimeout, long seed) {
     ManualCluster cluster = createCluster(shape, idleTimeout);
-    cluster.revision = revision;
     cluster.faults = seed % 2 == 0 ? null : new Random(seed);
     var random = new Random(seed);
     for (int phase = 0; phase < 5; phase++) {

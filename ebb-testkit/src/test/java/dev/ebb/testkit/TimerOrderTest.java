@@ -8,7 +8,6 @@ import dev.ebb.api.KeyedContext;
 import dev.ebb.api.KeyedProcessFunction;
 import dev.ebb.api.Pipeline;
 import dev.ebb.api.codec.Codecs;
-import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.TaskId;
 import java.time.Duration;
 import java.util.List;
@@ -18,7 +17,6 @@ import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Timers fire in the order of their times, also if those have passed when they are set. */
@@ -56,17 +54,6 @@ class TimerOrderTest {
 
       assertThat(driver.takeTexts("out")).isEqualTo(formatRange(10, 305, 5));
     }
-  }
-
-  @ParameterizedTest
-  @EnumSource(names = {"V1", "V2"})
-  void replaysOneSuccessorPerAdvanceForEarlierRevision(Revision revision) {
-    var cluster = new ManualCluster(1, defineStages(2, createMeter(300)));
-    cluster.revision = revision;
-
-    cluster.sendTexts(TASK, List.of("0", "1000"));
-
-    assertThat(cluster.getTexts("out")).containsExactly("10");
   }
 
   @Test

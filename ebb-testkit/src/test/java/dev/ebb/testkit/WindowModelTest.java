@@ -7,7 +7,6 @@ import dev.ebb.api.KeyType;
 import dev.ebb.api.Pipeline;
 import dev.ebb.api.Windows;
 import dev.ebb.api.codec.Codecs;
-import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.TaskId;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -32,7 +31,6 @@ class WindowModelTest {
     return LongStream.range(0, 40);
   }
 
-  /** Every other seed starts with the windows of the third release. */
   @ParameterizedTest
   @MethodSource("listSeeds")
   void matchesSumOfEachWindow(long seed) {
@@ -44,7 +42,6 @@ class WindowModelTest {
     var sums = new TreeMap<String, Long>();
     long latestMs = DISORDER_MS;
     for (int round = 0; round < 20; round++) {
-      cluster.revision = seed % 2 == 1 && round < 10 ? Revision.V3 : Revision.LATEST;
       latestMs += random.nextInt(random.nextInt(5) == 0 ? 1000 : 50);
       List<Long> times =
           random.longs(random.nextInt(100), latestMs - DISORDER_MS + 1, latestMs).boxed().toList();

@@ -3,7 +3,6 @@ package dev.ebb.deploy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ebb.api.compat.LegacyForm;
-import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.metadata.Command;
 import dev.ebb.cluster.metadata.Deployment;
 import dev.ebb.cluster.metadata.ShardCounts;
@@ -131,15 +130,6 @@ class FormUpgradeIT {
   @Test
   void leavesKeyThatJsonAltersOnlySometimesToTheTasks() throws IOException {
     assertThat(draftProposal(NON_EMPTY_FIELD).obstacle()).isNull();
-  }
-
-  @Test
-  void requiresTheFeatureLevelThatFindsAlteredKeys() {
-    assertThat(
-            Revision.V4
-                .call(() -> Assertions.assertDoesNotThrow(() -> draftProposal("")))
-                .obstacle())
-        .contains("ebb feature-level");
   }
 
   @Test

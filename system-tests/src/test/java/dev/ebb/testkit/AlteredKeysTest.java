@@ -86,7 +86,7 @@ class AlteredKeysTest {
       SingleTask task = upgradeTask(keys, "a", "a", "b");
       task.faults = hasCacheMisses ? new Random(0) : null;
 
-      task.runBlock(Revision.LATEST, "a", "b", "c", "c", "a");
+      task.runBlock("a", "b", "c", "c", "a");
       task.advanceTime(1000);
 
       assertThat(task.listErrors()).isEmpty();
@@ -103,7 +103,7 @@ class AlteredKeysTest {
             IgnoredField.class, text -> new IgnoredField(text.substring(0, 1), text.substring(1)));
     SingleTask task = upgradeTask(keys, "a1");
 
-    task.runBlock(Revision.LATEST, "a1", "b1", "b2");
+    task.runBlock("a1", "b1", "b2");
 
     assertThat(task.getTexts("results")).containsExactly("2 2 2", "1 1 1", "1 1 1");
   }
@@ -112,9 +112,9 @@ class AlteredKeysTest {
   @MethodSource("listCases")
   void reportsUnknownShardOnlyIfTextFormHasAlteredField(Case<?> keys) {
     SingleTask upgraded = upgradeTask(keys, "a");
-    upgraded.runBlock(Revision.LATEST, "a");
+    upgraded.runBlock("a");
 
-    for (SingleTask task : List.of(createLegacyTask(createDefinition(keys), "a"), upgraded)) {
+    for (SingleTask task : List.of(createLegacyTask(keys, "a"), upgraded)) {
       assertThat(countAlteredEntries(task, keys, Object::toString)).isPositive();
       assertThat(countAlteredEntries(task, keys, key -> key.toString().split(",", 2)[0])).isZero();
     }
@@ -132,7 +132,7 @@ class AlteredKeysTest {
   @MethodSource("listUnalteredCases")
   void knowsShardOfKeyThatJsonCannotHaveAltered(Case<?> keys) {
     SingleTask task = upgradeTask(keys, "a");
-    task.runBlock(Revision.LATEST, "a");
+    task.runBlock("a");
 
     assertThat(countAlteredEntries(task, keys, Object::toString)).isZero();
   }
@@ -141,19 +141,9 @@ class AlteredKeysTest {
   void knowsShardOfKeyThatIsNewerThanTheUpgrade() {
     var keys = new Case<>(EmptyText.class, id -> new EmptyText(id, id.equals("a") ? "red" : null));
     SingleTask task = upgradeTask(keys, "a");
-    task.runBlock(Revision.LATEST, "a", "b");
+    task.runBlock("a", "b");
 
     assertThat(countAlteredEntries(task, keys, Object::toString)).isZero();
-  }
-
-  /** See {@link dev.ebb.api.compat.ReplayRules#UNMATCHED_CONVERTED_KEYS}. */
-  @Test
-  void replaysBlockOfFourthReleaseWithoutThatState() {
-    SingleTask task = upgradeTask(listCases().getFirst(), "a");
-
-    task.runBlock(Revision.V4, "a");
-
-    assertThat(task.getTexts("results")).containsExactly("1 1 1");
   }
 
   private static <K> long countAlteredEntries(
@@ -163,15 +153,16 @@ class AlteredKeysTest {
 
   private static SingleTask upgradeTask(Case<?> keys, String... records) {
     Consumer<Pipeline> definition = createDefinition(keys);
-    SingleTask task = createLegacyTask(definition, records);
+    SingleTask task = createLegacyTask(keys, records);
     task.deployVersion(definition);
     task.getTexts("results").clear();
     return task;
   }
 
-  private static SingleTask createLegacyTask(Consumer<Pipeline> definition, String... records) {
-    SingleTask task = SingleTask.createLegacy(1, List.of(), definition);
-    task.runBlock(Revision.V3, records);
+  private static SingleTask createLegacyTask(Case<?> keys, String... records) {
+    SingleTask task = SingleTask.createLegacy(1, List.of(), createDefinition(keys));
+    task.variant = keys.keyFactory.apply("a").toString();
+    task.loadBlock(Revision.V3, records);
     return task;
   }
 

@@ -1,7 +1,6 @@
 package dev.ebb.testkit;
 
 import dev.ebb.api.Pipeline;
-import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.metadata.ClassHistory;
 import dev.ebb.cluster.metadata.Deployment;
 import dev.ebb.deploy.PipelineSource;
@@ -48,7 +47,7 @@ final class DeployedTask implements AutoCloseable {
     task.getTexts("out").clear();
     task.getTexts(Pipeline.DEAD_LETTER_TOPIC).clear();
     task.advanceTime(delayMs);
-    task.runBlock(Revision.LATEST, text);
+    task.runBlock(text);
     return task.getTexts(Pipeline.DEAD_LETTER_TOPIC).isEmpty()
         ? String.join(";", task.getTexts("out"))
         : "dead letter";

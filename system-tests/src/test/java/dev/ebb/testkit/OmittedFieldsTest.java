@@ -7,7 +7,6 @@ import dev.ebb.api.Format;
 import dev.ebb.api.KeyType;
 import dev.ebb.api.Pipeline;
 import dev.ebb.api.codec.Codecs;
-import dev.ebb.api.compat.Revision;
 import dev.ebb.api.state.ValueState;
 import dev.ebb.json.Json;
 import java.nio.charset.StandardCharsets;
@@ -28,18 +27,18 @@ class OmittedFieldsTest {
 
   @Test
   void keepsFieldInStateAndThroughTheNextDeploy() {
-    task.runBlock(Revision.LATEST, "home", "home");
-    task.runBlock(Revision.LATEST, "home");
+    task.runBlock("home", "home");
+    task.runBlock("home");
     task.deployVersion(OmittedFieldsTest::definePipeline);
-    task.runBlock(Revision.LATEST, "home");
+    task.runBlock("home");
 
     assertThat(task.getTexts("counts")).containsExactly("1", "2", "3", "4");
   }
 
   @Test
   void keepsFieldInBuffer() {
-    task.runBlock(Revision.LATEST, "home");
-    task.runBlock(Revision.LATEST, "home");
+    task.runBlock("home");
+    task.runBlock("home");
     task.advanceTime(1000);
 
     assertThat(task.getTexts("sums")).containsExactly("2");
@@ -47,18 +46,9 @@ class OmittedFieldsTest {
 
   @Test
   void keepsTheBytesThatThePipelineEncodes() {
-    task.runBlock(Revision.LATEST, "home");
+    task.runBlock("home");
 
     assertThat(task.getTexts("bytes")).containsExactly("\17{\"page\":\"home\"}");
-  }
-
-  /** See {@link dev.ebb.api.compat.ReplayRules#OMITTED_JSON_FIELDS}. */
-  @Test
-  void replaysBlockOfFourthReleaseWithoutThatField() {
-    task.runBlock(Revision.V4, "home");
-    task.runBlock(Revision.V4, "home");
-
-    assertThat(task.getTexts("counts")).containsExactly("1", "1");
   }
 
   private static void definePipeline(Pipeline pipeline) {

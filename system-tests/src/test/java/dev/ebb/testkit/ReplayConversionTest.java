@@ -21,6 +21,7 @@ import dev.ebb.runtime.graph.Topology;
 import dev.ebb.runtime.keyed.TaskState;
 import dev.ebb.runtime.operator.ChainExecutor;
 import dev.ebb.runtime.operator.ChainOutput;
+import dev.ebb.runtime.operator.RedriveHeader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -157,13 +158,9 @@ class ReplayConversionTest {
   void convertsAddedOrAliasedField(Revision revision) {
     Message deadLetter = failRecord(revision, PAYMENT, Json.createFormat(Payment.class));
 
-    assertThat(
-            replayRecord(Revision.LATEST, deadLetter, Json.createFormat(Extended.Payment.class))
-                .outputs)
+    assertThat(replayRecord(deadLetter, Json.createFormat(Extended.Payment.class)).outputs)
         .containsExactly("Payment[amount=1000, tax=0]");
-    assertThat(
-            replayRecord(Revision.LATEST, deadLetter, Json.createFormat(Aliased.Payment.class))
-                .outputs)
+    assertThat(replayRecord(deadLetter, Json.createFormat(Aliased.Payment.class)).outputs)
         .containsExactly("Payment[cents=1000]");
   }
 
@@ -193,10 +190,9 @@ class ReplayConversionTest {
         new RecordingTask(
             Topology.createSuccessor(pipeline.getStages(), true, legacy, legacy.getShardCounts()));
 
-    task.runBlock(
-        Revision.LATEST, executor -> executor.offerMessage(Format.TEXT.toMessage("input")));
+    task.runBlock(executor -> executor.offerMessage(Format.TEXT.toMessage("input")));
 
-    assertThat(replayRecord(Revision.LATEST, task.deadLetters.getFirst(), codec).outputs)
+    assertThat(replayRecord(task.deadLetters.getFirst(), codec).outputs)
         .containsExactly("Names[names=[a]]");
   }
 
@@ -213,31 +209,19 @@ class ReplayConversionTest {
         new RecordingTask(
             LegacyForm.call(() -> Topology.createFirst(pipeline.getStages(), true, 1)));
 
-    task.runBlock(
-        Revision.LATEST, executor -> executor.offerMessage(Format.TEXT.toMessage("input")));
+    task.runBlock(executor -> executor.offerMessage(Format.TEXT.toMessage("input")));
 
     assertThat(task.deadLetters).isEmpty();
   }
 
-  @Test
-  void repeatsOutputOfEarlierReleasesBlock() {
-    Message deadLetter = failRecord(Revision.V2, PAYMENT, Codecs.ofRecord(Payment.class));
-
-    assertThat(
-            replayRecord(Revision.V2, deadLetter, Codecs.ofRecord(Renamed.Payment.class)).outputs)
-        .containsExactly("Payment[cents=0]");
-  }
-
   private static <T> void assertRejected(
       Revision revision, T record, Codec<T> written, Codec<?> expected) {
-    RecordingTask task =
-        replayRecord(Revision.LATEST, failRecord(revision, record, written), expected);
+    RecordingTask task = replayRecord(failRecord(revision, record, written), expected);
 
     assertThat(task.outputs).isEmpty();
     assertThat(task.deadLetters).hasSize(1);
-    assertThat(replayRecord(Revision.LATEST, task.deadLetters.getFirst(), expected).outputs)
-        .isEmpty();
-    assertThat(replayRecord(Revision.LATEST, task.deadLetters.getFirst(), written).outputs)
+    assertThat(replayRecord(task.deadLetters.getFirst(), expected).outputs).isEmpty();
+    assertThat(replayRecord(task.deadLetters.getFirst(), written).outputs)
         .containsExactly(record.toString());
   }
 
@@ -245,21 +229,38 @@ class ReplayConversionTest {
     Supplier<Message> failure =
         () -> {
           RecordingTask task = createTask(_ -> record, codec, ReplayConversionTest::rejectValue);
-          task.runBlock(
-              revision, executor -> executor.offerMessage(Format.TEXT.toMessage("input")));
+          task.runBlock(executor -> executor.offerMessage(Format.TEXT.toMessage("input")));
           return task.deadLetters.getFirst();
         };
-    return revision == Revision.LATEST ? failure.get() : LegacyForm.call(failure);
+    if (revision == Revision.LATEST) {
+      return failure.get();
+    }
+    Message deadLetter = LegacyForm.call(failure);
+    return revision == Revision.V2 ? removeHeaderSuffix(deadLetter) : deadLetter;
   }
 
-  private static <T> RecordingTask replayRecord(
-      Revision revision, Message deadLetter, Codec<T> codec) {
+  /** The second release wrote neither the target's kind nor the outlines of documents. */
+  private static Message removeHeaderSuffix(Message deadLetter) {
+    RedriveHeader header = RedriveHeader.find(deadLetter).orElseThrow();
+    return new RedriveHeader(
+            header.id(),
+            header.stage(),
+            header.input(),
+            header.key(),
+            header.schema(),
+            header.headerCount(),
+            /* excludedStages= */ null,
+            /* isTopic= */ null)
+        .appendTo(header.removeFailureHeaders(deadLetter));
+  }
+
+  private static <T> RecordingTask replayRecord(Message deadLetter, Codec<T> codec) {
     RecordingTask task =
         createTask(
             ReplayConversionTest::rejectValue,
             codec,
             record -> Format.TEXT.toMessage(record.toString()));
-    task.runBlock(revision, executor -> executor.offerDeadLetters(List.of(deadLetter)));
+    task.runBlock(executor -> executor.offerDeadLetters(List.of(deadLetter)));
     return task;
   }
 
@@ -284,10 +285,9 @@ class ReplayConversionTest {
       this.topology = topology;
     }
 
-    void runBlock(Revision revision, Consumer<ChainExecutor> inputWriter) {
+    void runBlock(Consumer<ChainExecutor> inputWriter) {
       var state = new TaskState(new InMemoryTaskStore(), List.of(), Map.of());
       var executor = new ChainExecutor(new TaskId(0, 0), topology, state, this, List.of());
-      executor.setRevision(revision);
       executor.beginBlock(0, SingleTask.START_MS);
       executor.drain(() -> false);
       inputWriter.accept(executor);

@@ -23,8 +23,8 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -35,14 +35,18 @@ final class SingleTask implements ChainOutput {
   /** If present, it causes cache misses and yields. */
   @Nullable RandomGenerator faults;
 
-  private final InMemoryTaskStore store = new InMemoryTaskStore();
+  /** Distinguishes the pipelines of one test among the recorded blocks. */
+  String variant = "";
+
+  private final StringBuilder history = new StringBuilder();
   private final Map<String, List<String>> textsByTopic = new HashMap<>();
   private final List<Message> deadLetters = new ArrayList<>();
+  private InMemoryTaskStore store = new InMemoryTaskStore();
   private Topology topology;
   private TaskState state;
   private long timeMs = START_MS;
   private long blockNumber;
-  private @Nullable ChainExecutor lastExecutor;
+  private Supplier<List<CombineBuffer>> takeBuffers = List::of;
 
   SingleTask(int shardCount, List<String> tableNames, Consumer<Pipeline> definition) {
     var pipeline = new Pipeline();
@@ -52,6 +56,7 @@ final class SingleTask implements ChainOutput {
 
   SingleTask(Topology topology, List<String> tableNames) {
     this.topology = topology;
+    history.append(tableNames);
     state = new TaskState(store, tableNames, Map.of());
   }
 
@@ -127,8 +132,7 @@ final class SingleTask implements ChainOutput {
           header.withStateChoice(stateChoice).appendTo(header.removeFailureHeaders(deadLetter)));
     }
     deadLetters.clear();
-    restartExecutor();
-    runInputs(Revision.LATEST, executor -> executor.offerDeadLetters(replays));
+    runInputs(executor -> executor.offerDeadLetters(replays));
   }
 
   Topology getTopology() {
@@ -140,36 +144,62 @@ final class SingleTask implements ChainOutput {
   }
 
   void advanceTime(long durationMs) {
-    advanceTime(Revision.LATEST, durationMs);
-  }
-
-  void advanceTime(Revision revision, long durationMs) {
     timeMs += durationMs;
-    runBlock(revision);
+    runBlock();
   }
 
-  void runBlock(Revision revision, String... texts) {
-    restartExecutor();
-    runBlockWithoutRestart(revision, texts);
+  /** Like {@link #advanceTime}, with a {@link #loadBlock}. */
+  void loadTimeAdvance(Revision revision, long durationMs) {
+    timeMs += durationMs;
+    loadBlock(revision);
   }
 
-  void runBlockWithoutRestart(Revision revision, String... texts) {
+  void runBlock(String... texts) {
     runInputs(
-        revision,
         executor ->
             Arrays.stream(texts).map(Format.TEXT::toMessage).forEach(executor::offerMessage));
   }
 
-  private ChainExecutor restartExecutor() {
-    List<CombineBuffer> buffers = lastExecutor == null ? List.of() : lastExecutor.takeSnapshot();
-    state = state.createDetachedView();
-    lastExecutor = new ChainExecutor(new TaskId(0, 0), topology, state, this, buffers);
-    return lastExecutor;
+  /** Continues from the {@link RecordedBlock} in which {@code revision} has run {@code texts}. */
+  void loadBlock(Revision revision, String... texts) {
+    if (!revision.isBefore(Revision.V5)) {
+      runBlock(texts);
+      return;
+    }
+    RecordedBlock block = RecordedBlock.load(nameBlock(revision, texts));
+    store = new InMemoryTaskStore();
+    block.entries().forEach((key, value) -> store.writeCommitted(key, value.toByteArray()));
+    store.advanceExpiryTime(block.expiryTime());
+    state = new TaskState(store, block.tableNames(), block.schemas());
+    takeBuffers = block::buffers;
+    textsByTopic.clear();
+    block.textsByTopic().forEach((topic, outputs) -> getTexts(topic).addAll(outputs));
+    deadLetters.clear();
+    deadLetters.addAll(block.deadLetters());
+    blockNumber++;
   }
 
-  private void runInputs(Revision revision, Consumer<ChainExecutor> inputs) {
-    ChainExecutor executor = Objects.requireNonNull(lastExecutor);
-    executor.setRevision(revision);
+  /** Names the test, its variant, and the blocks so far. */
+  private String nameBlock(Revision revision, String... texts) {
+    history.append(" %s@%d%s".formatted(revision, timeMs - START_MS, List.of(texts)));
+    String test =
+        StackWalker.getInstance()
+            .walk(frames -> frames.filter(frame -> frame.getClassName().endsWith("Test")).toList())
+            .getLast()
+            .getMethodName();
+    return test + " " + variant + history;
+  }
+
+  private ChainExecutor restartExecutor() {
+    List<CombineBuffer> buffers = takeBuffers.get();
+    state = state.createDetachedView();
+    var executor = new ChainExecutor(new TaskId(0, 0), topology, state, this, buffers);
+    takeBuffers = executor::takeSnapshot;
+    return executor;
+  }
+
+  private void runInputs(Consumer<ChainExecutor> inputs) {
+    ChainExecutor executor = restartExecutor();
     executor.beginBlock(blockNumber++, timeMs);
     drainExecutor(executor);
     inputs.accept(executor);

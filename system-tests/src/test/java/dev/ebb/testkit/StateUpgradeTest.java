@@ -106,7 +106,7 @@ class StateUpgradeTest {
     SingleTask task = upgradeTask(keyKind, Revision.V3, "ab put x");
 
     task.advanceTime(CommandExecutor.TTL.toMillis());
-    task.runBlock(Revision.LATEST, "ab show x");
+    task.runBlock("ab show x");
 
     assertThat(task.getTexts("results")).containsExactly("ab 0 0 [] {} -1");
   }
@@ -127,7 +127,7 @@ class StateUpgradeTest {
             "ba timer 20",
             "ba timer 30");
 
-    task.runBlock(Revision.LATEST, "ab show x");
+    task.runBlock("ab show x");
     task.advanceTime(1000);
 
     assertThat(task.getTexts("results"))
@@ -138,8 +138,8 @@ class StateUpgradeTest {
   @Test
   void firesMissedTimerOnceIfTwoOrdersHaveIt() {
     SingleTask task = SingleTask.createLegacy(1, List.of(), definePipeline(KeyKind.JSON));
-    task.runBlock(Revision.V2, "cba timer 1", "bca timer 1");
-    task.advanceTime(Revision.V2, 1000);
+    task.loadBlock(Revision.V2, "cba timer 1", "bca timer 1");
+    task.loadTimeAdvance(Revision.V2, 1000);
     assertThat(task.getTexts("results")).isEmpty();
 
     task.deployVersion(definePipeline(KeyKind.JSON));
@@ -163,7 +163,7 @@ class StateUpgradeTest {
     var chosenStates = new ArrayList<String>();
     for (int choice = 0; choice < 2; choice++) {
       SingleTask task = upgradeTask(KeyKind.JSON, Revision.V2, once, twice, twice);
-      task.runBlock(Revision.LATEST, "ab show xy", "c show xy");
+      task.runBlock("ab show xy", "c show xy");
 
       task.deployVersion(definePipeline(KeyKind.JSON));
       task.replayDeadLetters(/* stateChoice= */ null);
@@ -185,7 +185,7 @@ class StateUpgradeTest {
   @Test
   void describesTheValueThatEachChoiceKeeps() {
     SingleTask task = upgradeTask(KeyKind.JSON, Revision.V2, "ab text 1", "ba text 2");
-    task.runBlock(Revision.LATEST, "ab show x");
+    task.runBlock("ab show x");
     int describedLength =
         task.listErrors()
                 .getFirst()
@@ -222,10 +222,10 @@ class StateUpgradeTest {
             });
     SingleTask task =
         SingleTask.createLegacy(1, List.of(), definePipeline(KeyKind.CUSTOM_AROUND_JSON));
-    task.runBlock(Revision.V3, "ab count x", "ab timer 10", "c count x");
+    task.loadBlock(Revision.V3, "ab count x", "ab timer 10", "c count x");
 
     task.deployVersion(definePipeline(Tags::parse, KeyType.of(writeOnly, Tags::format)));
-    task.runBlock(Revision.LATEST, "ab show x", "c show x");
+    task.runBlock("ab show x", "c show x");
     assertThat(task.listErrors())
         .singleElement()
         .asString()
@@ -254,7 +254,8 @@ class StateUpgradeTest {
                 .combine("combine", note -> note, (first, _) -> first, Duration.ofSeconds(1))
                 .sinkTo("results", note -> Format.TEXT.toMessage(note.text));
     SingleTask task = SingleTask.createLegacy(1, List.of(), definition);
-    task.runBlock(Revision.V3, "1", "malformed");
+    task.variant = "hasSchema=" + hasSchema;
+    task.loadBlock(Revision.V3, "1", "malformed");
 
     task.deployVersion(definition);
     task.replayDeadLetters(/* stateChoice= */ null);
@@ -281,10 +282,10 @@ class StateUpgradeTest {
                     Codecs.STRING)
                 .sinkTo("results", Format.TEXT::toMessage);
     SingleTask task = SingleTask.createLegacy(1, List.of(), definition);
-    task.runBlock(Revision.V3, "d", "a", "e", "b");
+    task.loadBlock(Revision.V3, "d", "a", "e", "b");
 
     task.deployVersion(definition);
-    task.runBlock(Revision.LATEST, "c");
+    task.runBlock("c");
 
     assertThat(task.getTexts("results")).endsWith("daebc");
   }
@@ -294,10 +295,10 @@ class StateUpgradeTest {
     Consumer<Pipeline> definition =
         definePipeline(_ -> new Untyped(7L), KeyType.of(Json.createFormat(Untyped.class), _ -> ""));
     SingleTask task = SingleTask.createLegacy(1, List.of(), definition);
-    task.runBlock(Revision.V1, "a count x", "a blob x");
+    task.loadBlock(Revision.V1, "a count x", "a blob x");
 
     task.deployVersion(definition);
-    task.runBlock(Revision.LATEST, "a count x", "a show x");
+    task.runBlock("a count x", "a show x");
 
     assertThat(task.getTexts("results")).containsExactly("a 2 0 [] {} 1");
   }
@@ -313,19 +314,20 @@ class StateUpgradeTest {
             .mapToObj(letter -> (char) letter + " show x")
             .toArray(String[]::new);
     SingleTask task = SingleTask.createLegacy(2, List.of(), definition);
-    task.runBlock(Revision.V3, records);
+    task.loadBlock(Revision.V3, records);
     List<String> expected = List.copyOf(task.getTexts("results"));
     task.getTexts("results").clear();
 
     task.deployVersion(definition);
-    task.runBlock(Revision.LATEST, records);
+    task.runBlock(records);
 
     assertThat(task.getTexts("results")).isNotEmpty().isEqualTo(expected);
   }
 
   private static SingleTask upgradeTask(KeyKind keyKind, Revision revision, String... records) {
     SingleTask task = SingleTask.createLegacy(1, List.of(), definePipeline(keyKind));
-    task.runBlock(revision, records);
+    task.variant = keyKind.name();
+    task.loadBlock(revision, records);
     task.deployVersion(definePipeline(keyKind));
     task.faults = new Random(0);
     return task;
@@ -338,7 +340,7 @@ class StateUpgradeTest {
       int durationMs = random.nextInt(2000);
       for (SingleTask task : tasks) {
         task.advanceTime(durationMs);
-        task.runBlock(Revision.LATEST, records);
+        task.runBlock(records);
       }
     }
   }

@@ -25,7 +25,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -60,10 +59,10 @@ class StoredKeysTest {
   void findsStateUnderAnyOrderOfSet(Revision revision) {
     for (int seed = 0; seed < 10; seed++) {
       SingleTask task = createTask(1, List.of(), Tags.class, key -> key);
-      task.runBlock(revision, FIRST_ORDER);
+      task.loadBlock(revision, FIRST_ORDER);
       task.faults = new Random(seed);
-      task.runBlock(Revision.LATEST, SECOND_ORDER);
-      task.runBlock(Revision.LATEST, FIRST_ORDER);
+      task.runBlock(SECOND_ORDER);
+      task.runBlock(FIRST_ORDER);
       task.advanceTime(2000);
 
       assertThat(task.getTexts("counts")).containsExactly("1 1 1", "2 2 2", "3 3 3", "timer 3");
@@ -74,32 +73,20 @@ class StoredKeysTest {
   @EnumSource
   void findsStateUnderAnyOrderOfUntypedSet(Revision revision) {
     SingleTask task = createTask(1, List.of(), UntypedTags.class, key -> key);
-    task.runBlock(revision, FIRST_ORDER);
-    task.runBlock(Revision.LATEST, SECOND_ORDER);
-    task.runBlock(Revision.LATEST, FIRST_ORDER);
+    task.loadBlock(revision, FIRST_ORDER);
+    task.runBlock(SECOND_ORDER);
+    task.runBlock(FIRST_ORDER);
     task.advanceTime(2000);
 
     assertThat(task.getTexts("counts")).containsExactly("1 1 1", "2 2 2", "3 3 3", "timer 3");
   }
 
-  /** Without a checkpoint, the tables do not exist until the replay has opened them. */
-  @ParameterizedTest
-  @EnumSource(names = {"V1", "V2"})
-  void findsStateThatReplayHasJustCreated(Revision revision) {
-    SingleTask task = createTask(1, List.of(), Tags.class, key -> key);
-    task.runBlock(revision, FIRST_ORDER);
-    task.runBlockWithoutRestart(Revision.LATEST, SECOND_ORDER);
-    task.advanceTime(2000);
-
-    assertThat(task.getTexts("counts")).containsExactly("1 1 1", "2 2 2", "timer 2");
-  }
-
   @Test
   void firesTimersOfBothHalvesOfSplitKey() {
     SingleTask task = createTask(1, List.of(), Tags.class, key -> key);
-    task.runBlock(Revision.V2, FIRST_ORDER);
-    task.runBlock(Revision.V2, SECOND_ORDER);
-    task.runBlock(Revision.LATEST, SECOND_ORDER);
+    task.loadBlock(Revision.V2, FIRST_ORDER);
+    task.loadBlock(Revision.V2, SECOND_ORDER);
+    task.runBlock(SECOND_ORDER);
     task.advanceTime(2000);
 
     assertThat(task.getTexts("counts")).endsWith("2 2 2", "timer 1", "timer 2");
@@ -121,9 +108,9 @@ class StoredKeysTest {
                           KeyType.of(Json.createFormat(Tags.class), _ -> ""))
                       .process("remind", new Reminder(), Codecs.STRING)
                       .sinkTo("reminders", Format.TEXT::toMessage));
-      task.runBlock(Revision.V2, "a,b,c", "c,b,a", "b,a,c");
+      task.loadBlock(Revision.V2, "a,b,c", "c,b,a", "b,a,c");
       task.faults = new Random(seed);
-      task.runBlock(Revision.LATEST, "c,b,a");
+      task.runBlock("c,b,a");
       task.advanceTime(1500);
       task.advanceTime(1500);
 
@@ -138,7 +125,7 @@ class StoredKeysTest {
     for (int seed = 0; seed < 10; seed++) {
       SingleTask task = createSplitKeyTask(revision);
       task.faults = new Random(seed);
-      task.runBlock(Revision.LATEST, "abc timer", "cba timer", "bac timer");
+      task.runBlock("abc timer", "cba timer", "bac timer");
       task.advanceTime(1500);
       task.advanceTime(1500);
 
@@ -153,9 +140,9 @@ class StoredKeysTest {
     for (int seed = 0; seed < 10; seed++) {
       SingleTask task = createSplitKeyTask(revision);
       task.faults = new Random(seed);
-      task.runBlock(Revision.LATEST, "abc count", "cba count", "bac count", "cba count");
+      task.runBlock("abc count", "cba count", "bac count", "cba count");
       task.advanceTime(5000);
-      task.runBlock(Revision.LATEST, "abc count", "cba count", "bac count");
+      task.runBlock("abc count", "cba count", "bac count");
 
       assertThat(task.getTexts("results")).containsExactly("1", "1", "1", "2", "1", "1", "1");
     }
@@ -165,7 +152,7 @@ class StoredKeysTest {
   @EnumSource(names = {"V1", "V2"})
   void stopsUntilDeployIfSetWithoutOrderHasSeveralStates(Revision revision) {
     SingleTask task = createUnorderedKeyTask();
-    task.runBlock(revision, FIRST_ORDER, SECOND_ORDER);
+    task.loadBlock(revision, FIRST_ORDER, SECOND_ORDER);
     task.faults = new Random(0);
 
     assertStopsUntilDeploy(task, FIRST_ORDER);
@@ -174,9 +161,9 @@ class StoredKeysTest {
   @Test
   void continuesOnlyStateOfSetWithoutOrder() {
     SingleTask task = createUnorderedKeyTask();
-    task.runBlock(Revision.V2, FIRST_ORDER);
-    task.runBlock(Revision.LATEST, SECOND_ORDER);
-    task.runBlock(Revision.LATEST, FIRST_ORDER);
+    task.loadBlock(Revision.V2, FIRST_ORDER);
+    task.runBlock(SECOND_ORDER);
+    task.runBlock(FIRST_ORDER);
 
     assertThat(task.getTexts("counts")).containsExactly("1 1 1", "2 2 2", "3 3 3");
   }
@@ -188,14 +175,14 @@ class StoredKeysTest {
     for (int seed = 0; seed < 10; seed++) {
       SingleTask task = createTimerTask();
       for (int delayMs = 8; delayMs > 0; delayMs--) {
-        task.runBlock(revision, order + " set " + delayMs);
+        task.loadBlock(revision, order + " set " + delayMs);
       }
-      task.runBlock(revision, "z set 1200");
-      task.advanceTime(revision, 1000);
+      task.loadBlock(revision, "z set 1200");
+      task.loadTimeAdvance(revision, 1000);
       assertThat(task.getTexts("results")).isEmpty();
 
       task.faults = new Random(seed);
-      task.runBlockWithoutRestart(Revision.LATEST, order + " set 1500");
+      task.runBlock(order + " set 1500");
       task.advanceTime(1000);
 
       assertThat(task.getTexts("results"))
@@ -208,10 +195,10 @@ class StoredKeysTest {
   @CsvSource({"cba,bca", "bca,cba"})
   void continuesOnlyValueIfOtherOrderHasMissedTimer(String timerOrder, String valueOrder) {
     SingleTask task = createTimerTask();
-    task.runBlock(Revision.V2, timerOrder + " set 1", valueOrder + " count");
-    task.advanceTime(Revision.V2, 1000);
+    task.loadBlock(Revision.V2, timerOrder + " set 1", valueOrder + " count");
+    task.loadTimeAdvance(Revision.V2, 1000);
     task.faults = new Random(0);
-    task.runBlock(Revision.LATEST, "abc count");
+    task.runBlock("abc count");
 
     assertThat(task.getTexts("results")).containsExactly("1", "timer 1", "2");
   }
@@ -220,10 +207,10 @@ class StoredKeysTest {
   @CsvSource({"ab,ba", "ba,ab"})
   void continuesOnlyValueIfOtherOrderHasDeletedTimer(String timerOrder, String valueOrder) {
     SingleTask task = createTimerTask();
-    task.runBlock(
+    task.loadBlock(
         Revision.V2, timerOrder + " set 1", timerOrder + " delete 1", valueOrder + " count");
     task.faults = new Random(0);
-    task.runBlock(Revision.LATEST, "ab count");
+    task.runBlock("ab count");
     task.advanceTime(1000);
 
     assertThat(task.getTexts("results")).containsExactly("1", "2");
@@ -234,9 +221,9 @@ class StoredKeysTest {
   void continuesOnlyValueAfterDeployIfOtherOrderHasPendingTimer(
       String timerOrder, String valueOrder) {
     SingleTask task = createTimerTask();
-    task.runBlock(Revision.V2, timerOrder + " set 1", valueOrder + " count");
+    task.loadBlock(Revision.V2, timerOrder + " set 1", valueOrder + " count");
     assertStopsAndDeploy(task, "ab count");
-    task.runBlock(Revision.LATEST, "ab count");
+    task.runBlock("ab count");
     task.advanceTime(1000);
 
     assertThat(task.getTexts("results")).containsExactly("1", "2", "timer 1");
@@ -245,8 +232,8 @@ class StoredKeysTest {
   @Test
   void stopsUntilDeployIfTimestampKeyHasStateOfBothReleases() {
     SingleTask task = createTask(1, List.of(), Stamp.class, key -> key);
-    task.runBlock(Revision.V1, "{\"time\":1000}");
-    task.runBlock(Revision.V2, "{\"time\":1000}");
+    task.loadBlock(Revision.V1, "{\"time\":1000}");
+    task.loadBlock(Revision.V2, "{\"time\":1000}");
 
     assertStopsUntilDeploy(task, "{\"time\":1000}");
   }
@@ -254,12 +241,11 @@ class StoredKeysTest {
   @Test
   void findsTimestampKeyThatSecondReleaseHasHidden() {
     Format<Stamp> format = Json.createFormat(Stamp.class);
-    var isFirstRelease = new AtomicBoolean(true);
-    SingleTask task =
-        createTask(1, List.of(), format, switchCodec(format, isFirstRelease), key -> key);
-    task.runBlock(Revision.V2, "{\"time\":1000}");
-    isFirstRelease.set(false);
-    task.runBlock(Revision.LATEST, "{\"time\":1000}");
+    // The recorded block has the keys of release 0.1.0, and lacks the mark of that release.
+    SingleTask task = createTask(1, List.of(), format, wrapCodec(format), key -> key);
+    task.loadBlock(Revision.V2, "{\"time\":1000}");
+
+    task.runBlock("{\"time\":1000}");
 
     assertThat(task.getTexts("counts")).containsExactly("1 1 1", "2 2 2");
   }
@@ -268,17 +254,17 @@ class StoredKeysTest {
   @ValueSource(booleans = {false, true})
   void findsUntypedLongOnlyInTaskThatFirstReleaseCreated(boolean hasFirstReleaseTables) {
     Format<Untyped> format = Json.createFormat(Untyped.class);
-    var isFirstRelease = new AtomicBoolean(true);
+
     SingleTask task =
         createTask(
             1,
             hasFirstReleaseTables ? FIRST_RELEASE_TABLES : List.of(),
             format,
-            switchCodec(format, isFirstRelease),
+            wrapCodec(format),
             _ -> new Untyped(7L));
-    task.runBlock(Revision.V2, "{}");
-    isFirstRelease.set(false);
-    task.runBlock(Revision.LATEST, "{}");
+    task.loadBlock(Revision.V2, "{}");
+
+    task.runBlock("{}");
 
     assertThat(task.getTexts("counts"))
         .containsExactly("1 1 1", hasFirstReleaseTables ? "2 2 2" : "1 1 1");
@@ -287,8 +273,8 @@ class StoredKeysTest {
   @Test
   void findsTimeThatFirstReleaseParsedAsUtc() {
     SingleTask task = createTask(1, List.of(), Local.class, key -> key);
-    task.runBlock(Revision.V1, formatTime("+02:00"));
-    task.runBlock(Revision.LATEST, formatTime("+02:00"));
+    task.loadBlock(Revision.V1, formatTime("+02:00"));
+    task.runBlock(formatTime("+02:00"));
 
     assertThat(task.getTexts("counts")).containsExactly("1 1 1", "2 2 2");
   }
@@ -296,22 +282,22 @@ class StoredKeysTest {
   @Test
   void stopsAtTimeWhoseStateIsInAnotherTask() {
     SingleTask task = createTask(64, List.of(), Local.class, key -> key);
-    task.runBlock(Revision.V1, formatTime("+02:00"));
-    task.runBlock(Revision.LATEST, formatTime("Z"));
+    task.loadBlock(Revision.V1, formatTime("+02:00"));
+    task.runBlock(formatTime("Z"));
 
-    assertThatThrownBy(() -> task.runBlock(Revision.LATEST, formatTime("+02:00")))
+    assertThatThrownBy(() -> task.runBlock(formatTime("+02:00")))
         .isInstanceOf(Error.class)
         .hasMessageContainingAll("stage 'count'", "convert the time to UTC");
   }
 
   private static void assertStopsUntilDeploy(SingleTask task, String key) {
     assertStopsAndDeploy(task, key);
-    task.runBlock(Revision.LATEST, key);
+    task.runBlock(key);
     assertThat(task.getTexts("counts")).containsExactly("1 1 1", "1 1 1", "2 2 2");
   }
 
   private static void assertStopsAndDeploy(SingleTask task, String key) {
-    assertThatThrownBy(() -> task.runBlock(Revision.LATEST, key))
+    assertThatThrownBy(() -> task.runBlock(key))
         .isInstanceOf(Error.class)
         .hasMessageContainingAll("stage 'count'", "deploy");
 
@@ -326,7 +312,7 @@ class StoredKeysTest {
     Function<String, Tags> selector =
         text -> {
           var names = new LinkedHashSet<>(List.of(text.split(" ", 2)[0].split("")));
-          return new Tags(Revision.getCurrent() == Revision.LATEST ? Set.copyOf(names) : names);
+          return new Tags(Set.copyOf(names));
         };
     return SingleTask.createLegacy(
         1,
@@ -341,28 +327,21 @@ class StoredKeysTest {
   }
 
   /**
-   * In earlier releases, the input's order stands for the one that {@code Set.of} had by chance.
+   * In the recorded blocks, the input's order stands for the one that {@code Set.of} had by chance.
    */
   private static SingleTask createUnorderedKeyTask() {
-    return createTask(
-        1,
-        List.of(),
-        Tags.class,
-        key -> Revision.getCurrent() == Revision.LATEST ? new Tags(Set.copyOf(key.names())) : key);
+    return createTask(1, List.of(), Tags.class, key -> new Tags(Set.copyOf(key.names())));
   }
 
   private static String formatTime(String offset) {
     return "{\"time\":\"2026-03-01T10:00:00" + offset + "\"}";
   }
 
-  /** Writes the keys of release 0.1.0 without marking the task, as the second release leaves it. */
-  private static <K> Codec<K> switchCodec(Format<K> format, AtomicBoolean isFirstRelease) {
+  private static <K> Codec<K> wrapCodec(Format<K> format) {
     return new Codec<>() {
       @Override
       public void encode(K key, Encoder encoder) {
-        byte[] bytes =
-            (isFirstRelease.get() ? Revision.V1 : Revision.getCurrent())
-                .call(() -> format.toByteArray(key));
+        byte[] bytes = format.toByteArray(key);
         encoder.writeRaw(bytes, 0, bytes.length);
       }
 
@@ -414,7 +393,7 @@ class StoredKeysTest {
                     .keyBy(selector, KeyType.of(Json.createFormat(NumberedTags.class), _ -> ""))
                     .process("execute", new CommandExecutor(), Codecs.STRING)
                     .sinkTo("results", Format.TEXT::toMessage));
-    task.runBlock(revision, "abc store", "cba store", "bac store");
+    task.loadBlock(revision, "abc store", "cba store", "bac store");
     return task;
   }
 

@@ -59,7 +59,7 @@ class UndecodableKeysTest {
   void turnsOnlyItsTimerIntoDeadLetter(Revision revision) {
     for (int seed = 0; seed < 10; seed++) {
       SingleTask task = createTask(revision);
-      task.runBlock(revision, "a timer", "bad timer", "b timer");
+      task.loadBlock(revision, "a timer", "bad timer", "b timer");
       task.faults = new Random(seed);
       task.advanceTime(2000);
 
@@ -72,7 +72,7 @@ class UndecodableKeysTest {
   void turnsTimerThatIsDueAtOnceIntoDeadLetter() {
     SingleTask task = createTask(CUSTOM_CODEC, key -> key);
     task.advanceTime(2000);
-    task.runBlock(Revision.LATEST, "a timer", "bad timer", "b timer");
+    task.runBlock("a timer", "bad timer", "b timer");
 
     assertThat(task.getTexts("results")).containsExactly("a", "b");
     assertThat(task.getTexts(Pipeline.DEAD_LETTER_TOPIC)).hasSize(1);
@@ -81,7 +81,7 @@ class UndecodableKeysTest {
   @Test
   void turnsTimerIntoDeadLetterIfConstructorRejectsKey() {
     SingleTask task = createTask(Codecs.ofRecord(Name.class), Name::new);
-    task.runBlock(Revision.LATEST, "bad timer", "b timer");
+    task.runBlock("bad timer", "b timer");
     ScopedValue.where(IS_VALIDATING, true).run(() -> task.advanceTime(2000));
 
     assertThat(task.getTexts("results")).containsExactly("Name[text=b]");
@@ -91,7 +91,7 @@ class UndecodableKeysTest {
   @Test
   void ignoresWakeupsThatOutliveAllEntriesOfKey() {
     SingleTask task = createTask(CUSTOM_CODEC, key -> key);
-    task.runBlock(Revision.LATEST, "bad cancel", "b timer");
+    task.runBlock("bad cancel", "b timer");
     task.advanceTime(1000);
     task.advanceTime(1000);
 
@@ -114,7 +114,7 @@ class UndecodableKeysTest {
           }
         };
     SingleTask task = createTask(codec, Name::new);
-    task.runBlock(Revision.LATEST, "bad cancel", "b timer");
+    task.runBlock("bad cancel", "b timer");
     task.advanceTime(1000);
 
     assertThatCode(() -> ScopedValue.where(IS_VALIDATING, true).run(() -> task.advanceTime(1000)))
@@ -126,11 +126,11 @@ class UndecodableKeysTest {
   void expiresItsValues(Revision revision) {
     for (String command : List.of("count", "clear")) {
       SingleTask task = createTask(revision);
-      task.runBlock(revision, "bad count", "b count", "bad " + command);
+      task.loadBlock(revision, "bad count", "b count", "bad " + command);
       task.faults = new Random(0);
       task.advanceTime(5000);
       task.getTexts("results").clear();
-      task.runBlock(Revision.LATEST, "bad count", "b count");
+      task.runBlock("bad count", "b count");
 
       assertThat(task.getTexts("results")).containsExactly("1", "1");
       assertThat(task.getTexts(Pipeline.DEAD_LETTER_TOPIC)).isEmpty();

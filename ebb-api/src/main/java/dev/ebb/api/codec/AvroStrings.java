@@ -1,6 +1,5 @@
 package dev.ebb.api.codec;
 
-import dev.ebb.api.compat.ReplayRules;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -24,10 +23,6 @@ final class AvroStrings {
 
   static Optional<ClassHints.Adapter> findAdapter(Class<?> type) {
     return ADAPTERS.get(type);
-  }
-
-  static boolean isRefused(Class<?> type) {
-    return findAdapter(type).isPresent() && ReplayRules.REFUSED_AVRO_STRINGS.isActive();
   }
 
   private static Object createString(Class<?> type, @Nullable Object text) {

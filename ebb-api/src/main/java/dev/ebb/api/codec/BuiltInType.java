@@ -4,7 +4,6 @@ import static dev.ebb.api.codec.FunctionCodec.ofPart;
 import static dev.ebb.api.codec.FunctionCodec.ofParts;
 
 import dev.ebb.api.compat.CodecRules;
-import dev.ebb.api.compat.ReplayRules;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -283,7 +282,7 @@ public record BuiltInType(
   private static int findInitialFlags(Pattern pattern) {
     if (!INLINE_FLAGS.matcher(pattern.pattern()).find()
         || KeyEncoding.isActive()
-        || CodecRules.follows(ReplayRules.LOSSY_BUILT_INS)) {
+        || CodecRules.isFourthRelease()) {
       return pattern.flags();
     }
     var bytes = new ByteArrayOutputStream();

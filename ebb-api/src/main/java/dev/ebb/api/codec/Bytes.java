@@ -1,6 +1,6 @@
 package dev.ebb.api.codec;
 
-import dev.ebb.api.compat.ReplayRules;
+import dev.ebb.api.compat.FirstRelease;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -34,7 +34,7 @@ public record Bytes(byte[] array, int offset, int length) {
    */
   public static Bytes encodeUtf8Exact(String text) {
     int index = StringCodec.findUnpairedSurrogate(text, 0);
-    if (index >= 0 && !ReplayRules.REPLACED_SURROGATES.isActive()) {
+    if (index >= 0 && !FirstRelease.isEmulated()) {
       throw new IllegalArgumentException(
           "text has the unpaired surrogate U+%04X at index %s, which UTF-8 cannot encode"
               .formatted((int) text.charAt(index), index));

@@ -1,7 +1,6 @@
 package dev.ebb.api.codec;
 
 import dev.ebb.api.compat.CodecRules;
-import dev.ebb.api.compat.ReplayRules;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -177,7 +176,7 @@ record ContainerContent(
     if (comparesKeys
         && (objects.cycleCount != previousCycleCount
             || (objects.reachedCycleCount != previousReachedCount
-                && !CodecRules.follows(ReplayRules.UNCHECKED_INDIRECT_CYCLES)
+                && !CodecRules.isFourthRelease()
                 && dependsOnOtherObjects(getKey(item))))) {
       // The decoder would hash or compare an object whose fields are not set yet.
       throw new UnsupportedTypeException(path, "an element or a key is part of a cycle");
@@ -186,9 +185,7 @@ record ContainerContent(
   }
 
   private static boolean dependsOnOtherObjects(@Nullable Object key) {
-    return key != null
-        && !ReplayRules.UNCHECKED_INDIRECT_CYCLES.isActive()
-        && !ComparedFields.areLeaves(key.getClass());
+    return key != null && !ComparedFields.areLeaves(key.getClass());
   }
 
   /**

@@ -1,7 +1,6 @@
 package dev.ebb.api.codec;
 
 import dev.ebb.api.compat.CodecRules;
-import dev.ebb.api.compat.ReplayRules;
 import java.lang.reflect.Modifier;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -142,8 +141,7 @@ enum ContainerKind {
         return true;
       }
     }
-    return IS_OTHER_MODIFIABLE.get(container.getClass())
-        && !CodecRules.follows(ReplayRules.DUPLICATED_CONCURRENT_OBJECTS);
+    return IS_OTHER_MODIFIABLE.get(container.getClass()) && !CodecRules.isFourthRelease();
   }
 
   /** Returns the kind in a key, which is the same for all containers that can be equal. */

@@ -104,7 +104,7 @@ record DynamicCodec(String path, DynamicClasses classes) implements Codec<@Nulla
     } else if (value instanceof Map) {
       writeTag(Tag.MAP, encoder);
       writeObject(Map.class, value, encoder);
-    } else if (adapter != null && !AvroStrings.isRefused(type)) {
+    } else if (adapter != null) {
       writeClass(Tag.ADAPTED, adapter.type(), encoder);
       encode(adapter.toStored().apply(value), encoder);
     } else {

@@ -1,7 +1,6 @@
 package dev.ebb.api.codec;
 
 import dev.ebb.api.compat.CodecRules;
-import dev.ebb.api.compat.ReplayRules;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -50,7 +49,7 @@ record MapCodec<K, V>(
         encoder.objects != null
             && encoder.objects.isSharing
             && hasObjectKeys.get()
-            && !CodecRules.follows(ReplayRules.MISCOUNTED_MAP_KEYS);
+            && !CodecRules.isFourthRelease();
     MapHeader.writeHeader(entries.size(), sharesKeys, encoder);
     for (EncodedEntry<K, V> entry : entries) {
       if (sharesKeys) {
@@ -84,7 +83,7 @@ record MapCodec<K, V>(
     return path != null
         && map.getClass() != HashMap.class
         && map.getClass() != MAP_OF_CLASS
-        && !CodecRules.follows(ReplayRules.RESORTED_RECORD_MAPS)
+        && !CodecRules.sortsRecordMaps()
         && !KeyEncoding.isActive()
         && ContainerKind.hasOrder(map, path);
   }

@@ -1,7 +1,5 @@
 package dev.ebb.api.codec;
 
-import dev.ebb.api.compat.ReplayRules;
-
 /**
  * The varint that starts a {@link Schema.MapOf} outside a {@link Schema.ObjectOf}: the entry count,
  * and a flag if the objects in its keys count among those of the enclosing value. Without the flag,
@@ -35,6 +33,6 @@ public final class MapHeader {
   }
 
   public static boolean sharesKeys(long header) {
-    return (header & SHARED_KEYS_FLAG) != 0 || ReplayRules.MISCOUNTED_MAP_KEYS.isActive();
+    return (header & SHARED_KEYS_FLAG) != 0;
   }
 }

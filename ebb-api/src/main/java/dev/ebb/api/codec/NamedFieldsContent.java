@@ -1,7 +1,6 @@
 package dev.ebb.api.codec;
 
 import dev.ebb.api.compat.CodecRules;
-import dev.ebb.api.compat.ReplayRules;
 import java.lang.reflect.Field;
 import java.util.BitSet;
 import java.util.List;
@@ -55,7 +54,7 @@ final class NamedFieldsContent implements ObjectCodec.Content {
   @Override
   @SuppressWarnings("NullAway") // Each codec accepts null.
   public void writeContent(Object value, int kind, Encoder encoder, String path) {
-    if (refusal != null && !CodecRules.follows(ReplayRules.UNCHECKED_FIELD_UPDATES)) {
+    if (refusal != null && !CodecRules.isFourthRelease()) {
       throw refusal.createException();
     }
     encoder.writeVarLong(fields.size());

@@ -1,7 +1,6 @@
 package dev.ebb.api.codec;
 
 import dev.ebb.api.compat.CodecRules;
-import dev.ebb.api.compat.ReplayRules;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
@@ -195,7 +194,7 @@ final class ObjectTable {
 
   /** Refuses the second use of a mutable object whose encoding has no room for a reference. */
   void requireSingleUse(Object value, String path) {
-    if (!isSharing || CodecRules.follows(ReplayRules.DUPLICATED_CONCURRENT_OBJECTS)) {
+    if (!isSharing || CodecRules.isFourthRelease()) {
       return;
     }
     if (unshareableObjects == null) {

@@ -1,6 +1,6 @@
 package dev.ebb.api.codec;
 
-import dev.ebb.api.compat.ReplayRules;
+import dev.ebb.api.compat.FirstRelease;
 import java.nio.charset.StandardCharsets;
 
 /**
@@ -25,8 +25,7 @@ record StringCodec() implements Codec<String> {
       return;
     }
     encoder.truncate(startSize);
-    boolean isUtf8 =
-        findUnpairedSurrogate(text, 0) < 0 || ReplayRules.REPLACED_SURROGATES.isActive();
+    boolean isUtf8 = findUnpairedSurrogate(text, 0) < 0 || FirstRelease.isEmulated();
     encoder.writeBytes(isUtf8 ? Bytes.encodeUtf8(text) : encodeWithSurrogates(text));
   }
 

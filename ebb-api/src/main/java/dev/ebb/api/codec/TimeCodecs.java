@@ -4,7 +4,6 @@ import static dev.ebb.api.codec.FunctionCodec.ofPart;
 import static dev.ebb.api.codec.FunctionCodec.ofParts;
 
 import dev.ebb.api.compat.CodecRules;
-import dev.ebb.api.compat.ReplayRules;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -85,7 +84,7 @@ final class TimeCodecs {
   static String formatZone(TimeZone zone) {
     TimeZone decoded = TimeZone.getTimeZone(zone.getID());
     if (!(decoded.getID().equals(zone.getID()) && decoded.hasSameRules(zone))
-        && !CodecRules.follows(ReplayRules.LOSSY_BUILT_INS)) {
+        && !CodecRules.isFourthRelease()) {
       throw new UnsupportedTypeException(
           "the time zone " + zone.getID(),
           "its id does not select its rules",
@@ -109,7 +108,7 @@ final class TimeCodecs {
     boolean storesChange =
         changeMs != DEFAULT_GREGORIAN_CHANGE_MS
             && !KeyEncoding.isActive()
-            && !CodecRules.follows(ReplayRules.LOSSY_BUILT_INS);
+            && !CodecRules.isFourthRelease();
     Codecs.STRING.encode(formatZone(calendar.getTimeZone()), encoder);
     Primitives.writeBoolean(calendar.isLenient(), encoder);
     if (storesChange) {

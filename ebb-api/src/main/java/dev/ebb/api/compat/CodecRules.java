@@ -4,15 +4,27 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What the codecs of one version of a pipeline write and refuse. Its keys may depend on that, so
- * only a deploy changes it, and a raise of the {@link FeatureLevel} does not.
+ * only a deploy changes it.
  */
 public enum CodecRules {
   // A deployment stores the ordinal. Append new constants.
 
-  /** Those of release 0.4.0, for a version that was deployed below level 5. */
+  /**
+   * Those of release 0.4.0, for a version that was deployed below level 5.
+   *
+   * <ul>
+   *   <li>A record's map is sorted by its encoded keys, each with an object table of its own.
+   *   <li>A set or a map may hash an element that refers to an object whose fields are not set yet.
+   *   <li>A pattern's inline flags apply to all of it, a time zone keeps only its id, and a
+   *       calendar loses its Gregorian change.
+   *   <li>A synchronized, concurrent or atomic object that a value holds twice is decoded as two.
+   *   <li>The class of an untyped value may have a field that its methods update and its codec
+   *       loses.
+   * </ul>
+   */
   FOURTH_RELEASE,
 
-  /** Like {@link #LATEST}, but with {@link ReplayRules#RESORTED_RECORD_MAPS}. */
+  /** Like {@link #LATEST}, but a record's map is sorted by its encoded keys. */
   SORTED_RECORD_MAPS,
 
   LATEST;
@@ -24,14 +36,13 @@ public enum CodecRules {
     return CURRENT.orElse(LATEST);
   }
 
-  /** Returns whether the running block or the running version has the behavior {@code rule}. */
-  public static boolean follows(ReplayRules rule) {
-    return rule.isActive()
-        || switch (getCurrent()) {
-          case FOURTH_RELEASE -> rule.isActiveIn(Revision.V4);
-          case SORTED_RECORD_MAPS -> rule == ReplayRules.RESORTED_RECORD_MAPS;
-          case LATEST -> false;
-        };
+  public static boolean isFourthRelease() {
+    return getCurrent() == FOURTH_RELEASE;
+  }
+
+  /** Returns whether a record's map is sorted by its encoded keys, whatever its own order. */
+  public static boolean sortsRecordMaps() {
+    return getCurrent() != LATEST;
   }
 
   /**
@@ -41,9 +52,6 @@ public enum CodecRules {
    *     may then depend on the decoded order, which a deploy's comparison of keys cannot detect.
    */
   public CodecRules selectSuccessor(boolean storesRecordMaps) {
-    if (FeatureLevel.getWritten().isBefore(Revision.V5)) {
-      return FOURTH_RELEASE;
-    }
     return this != LATEST && storesRecordMaps ? SORTED_RECORD_MAPS : LATEST;
   }
 

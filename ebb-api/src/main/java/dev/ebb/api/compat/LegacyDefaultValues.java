@@ -15,7 +15,6 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedList;
@@ -65,41 +64,17 @@ public final class LegacyDefaultValues {
           Collections.singleton(0).getClass(),
           Collections.singletonMap(0, 0).getClass());
 
-  /** For each modifiable default that a replay has shared, the factory of its initial content. */
-  private static final Map<Object, Supplier<?>> FACTORIES_BY_SHARED_VALUE =
-      Collections.synchronizedMap(new IdentityHashMap<>());
-
   private LegacyDefaultValues() {}
 
   @SuppressWarnings("unchecked") // A copy has the class of its original.
   public static <V> Supplier<V> createFactory(V value, Codec<V> codec) {
-    Supplier<V> factory = createCopyFactory(value, codec);
-    if (isImmutable(value) || !isImmutable(value, /* isShallow= */ true)) {
-      return factory;
-    }
-    // Earlier releases shared this value. Changes by their replays must not reach later copies.
-    return () -> {
-      if (ReplayRules.SHARED_DEFAULT_PARTS.isActive()) {
-        FACTORIES_BY_SHARED_VALUE.computeIfAbsent(
-            value, _ -> createCopyFactory(factory.get(), codec));
-        return value;
-      }
-      return (V) FACTORIES_BY_SHARED_VALUE.getOrDefault(value, factory).get();
-    };
-  }
-
-  @SuppressWarnings("unchecked") // A copy has the class of its original.
-  private static <V> Supplier<V> createCopyFactory(V value, Codec<V> codec) {
     return findFactory(value)
         .map(factory -> (Supplier<V>) factory)
         .orElseGet(
-            () -> {
-              boolean isConstant = hasOnlyConstantFields(value);
-              return () ->
-                  isConstant && !ReplayRules.COPIED_CONSTANT_DEFAULTS.isActive()
-                      ? value
-                      : codec.fromByteArray(codec.toByteArray(value));
-            });
+            () ->
+                hasOnlyConstantFields(value)
+                    ? () -> value
+                    : () -> codec.fromByteArray(codec.toByteArray(value)));
   }
 
   private static boolean hasOnlyConstantFields(Object value) {
@@ -145,26 +120,17 @@ public final class LegacyDefaultValues {
     };
   }
 
-  private static boolean isImmutable(Object value) {
-    return isImmutable(value, /* isShallow= */ false);
-  }
-
-  /**
-   * With {@code isShallow}, inspects neither a map's values nor the field behind a record's
-   * accessor.
-   */
   @SuppressWarnings("ReferenceEquality") // List.copyOf returns an unmodifiable list itself.
-  private static boolean isImmutable(Object value, boolean isShallow) {
+  private static boolean isImmutable(Object value) {
     return switch (value) {
       case null -> true;
       case Enum<?> _ -> true;
       case List<?> list ->
-          list.stream().allMatch(element -> element != null && isImmutable(element, isShallow))
+          list.stream().allMatch(element -> element != null && isImmutable(element))
               && List.copyOf(list) == list;
-      case Map<?, ?> map when map.getClass() == UNMODIFIABLE_MAP_CLASS ->
-          isShallow || isConstantMapValue(map);
+      case Map<?, ?> map when map.getClass() == UNMODIFIABLE_MAP_CLASS -> isConstantMapValue(map);
       case Record record ->
-          listComponents(record, isShallow).stream().allMatch(part -> isImmutable(part, isShallow));
+          listComponents(record).stream().allMatch(LegacyDefaultValues::isImmutable);
       default ->
           IMMUTABLE_CLASSES.contains(value.getClass())
               || value.getClass().getPackageName().equals("java.time")
@@ -192,7 +158,7 @@ public final class LegacyDefaultValues {
                   .allMatch(entry -> entry.getKey() != null && isConstantMapValue(entry.getValue()))
               && (CONSTANT_COLLECTION_CLASSES.contains(map.getClass()) || Map.copyOf(map) == map);
       case Record record when !isImmutable(record) ->
-          listComponents(record, /* isShallow= */ false).stream()
+          listComponents(record).stream()
               .allMatch(part -> part == null || isConstantMapValue(part));
       default -> isImmutable(value) || hasOnlyConstantFields(value);
     };
@@ -225,7 +191,7 @@ public final class LegacyDefaultValues {
             .map(RecordComponent::getType)
             .toArray(Class<?>[]::new);
     return combineParts(
-        listComponents(record, /* isShallow= */ false),
+        listComponents(record),
         components -> {
           try {
             Constructor<?> constructor = record.getClass().getDeclaredConstructor(types);
@@ -237,7 +203,7 @@ public final class LegacyDefaultValues {
         });
   }
 
-  private static List<Object> listComponents(Record record, boolean isShallow) {
+  private static List<Object> listComponents(Record record) {
     var components = new ArrayList<Object>();
     for (RecordComponent component : record.getClass().getRecordComponents()) {
       Method accessor = component.getAccessor();
@@ -248,7 +214,7 @@ public final class LegacyDefaultValues {
         Object fieldValue = field.get(record);
         Object result = accessor.invoke(record);
         // An accessor may return an unmodifiable copy of a field that another method modifies.
-        components.add(!isShallow && Objects.equals(fieldValue, result) ? fieldValue : result);
+        components.add(Objects.equals(fieldValue, result) ? fieldValue : result);
       } catch (ReflectiveOperationException e) {
         throw new IllegalArgumentException("cannot read the default value " + record, e);
       }

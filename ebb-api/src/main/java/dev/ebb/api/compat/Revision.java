@@ -3,10 +3,7 @@ package dev.ebb.api.compat;
 import java.lang.reflect.RecordComponent;
 import java.util.function.Supplier;
 
-/**
- * A generation of the engine's behavior and stored formats. The log records the revision that ran
- * each block, and a replay follows that revision's {@link ReplayRules}.
- */
+/** A generation of the engine's stored formats. */
 public enum Revision {
   // The log stores the ordinal, in the byte that V2 always wrote as 0. Append new constants.
 

@@ -3,8 +3,7 @@ package dev.ebb.api.codec;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.ebb.api.compat.ReplayRules;
-import dev.ebb.api.compat.Revision;
+import dev.ebb.api.compat.CodecRules;
 import java.time.ZonedDateTime;
 import java.util.Calendar;
 import java.util.GregorianCalendar;
@@ -33,15 +32,15 @@ class BuiltInTypeTest {
   }
 
   @Test
-  void keepsTheBytesOfAPatternInAKeyAndInAReplay() {
+  void keepsTheBytesOfAPatternInAKeyAndInAVersionOfTheFourthRelease() {
     Pattern pattern = Pattern.compile("ID-(?i)abc");
     byte[] expected = PATTERN.toByteArray(Pattern.compile(pattern.pattern(), pattern.flags()));
     var key = new Encoder();
     KeyEncoding.encodeKey(PATTERN, pattern, key);
 
     assertThat(key.toByteArray()).isEqualTo(expected);
-    assertThat(ReplayRules.LOSSY_BUILT_INS.isActiveIn(Revision.V4)).isTrue();
-    assertThat(Revision.V4.call(() -> PATTERN.toByteArray(pattern))).isEqualTo(expected);
+    assertThat(CodecRules.FOURTH_RELEASE.call(() -> PATTERN.toByteArray(pattern)))
+        .isEqualTo(expected);
   }
 
   @Test

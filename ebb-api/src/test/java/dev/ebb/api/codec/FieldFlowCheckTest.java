@@ -4,8 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.ebb.api.compat.ReplayRules;
-import dev.ebb.api.compat.Revision;
+import dev.ebb.api.compat.CodecRules;
 import java.text.MessageFormat;
 import java.time.DayOfWeek;
 import java.util.ArrayList;
@@ -454,11 +453,10 @@ class FieldFlowCheckTest {
   }
 
   @Test
-  void refusesUntypedValueUnlessItIsReplayed() {
+  void refusesUntypedValueUnlessTheFourthReleaseHasDeployedTheVersion() {
     Codec<Object> codec = Codecs.ofFields(Object.class);
-    byte[] stored = Revision.V4.call(() -> codec.toByteArray(new Counter()));
+    byte[] stored = CodecRules.FOURTH_RELEASE.call(() -> codec.toByteArray(new Counter()));
 
-    assertThat(ReplayRules.UNCHECKED_FIELD_UPDATES.isActiveIn(Revision.V4)).isTrue();
     assertThat(codec.fromByteArray(stored)).isInstanceOf(Counter.class);
     assertThatThrownBy(() -> codec.toByteArray(new Counter())).hasMessageContaining("Counter.lost");
   }

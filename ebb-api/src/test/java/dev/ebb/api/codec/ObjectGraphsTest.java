@@ -3,8 +3,7 @@ package dev.ebb.api.codec;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.ebb.api.compat.ReplayRules;
-import dev.ebb.api.compat.Revision;
+import dev.ebb.api.compat.CodecRules;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Hashtable;
@@ -115,13 +114,10 @@ class ObjectGraphsTest {
     root.children.add(child);
     root.open.add(child);
     root.links.put(child, root);
-    byte[] stored = Revision.V4.call(() -> NODE.toByteArray(root));
+    byte[] stored = CodecRules.FOURTH_RELEASE.call(() -> NODE.toByteArray(root));
 
     assertSameGraph(root, NODE.fromByteArray(stored), new IdentityHashMap<>());
     assertThatThrownBy(() -> NODE.toByteArray(root)).hasMessageContaining("part of a cycle");
-    assertThat(ReplayRules.UNCHECKED_INDIRECT_CYCLES.isActiveIn(Revision.V4)).isTrue();
-    Node replayed = Revision.V4.call(() -> NODE.fromByteArray(stored));
-    assertThat(replayed.open.contains(replayed.children.getFirst())).isFalse();
   }
 
   @Test
@@ -149,12 +145,12 @@ class ObjectGraphsTest {
             Collections.synchronizedList(new ArrayList<>()))) {
       var pair = new Pair(container, container);
       Pair copy = PAIR.fromByteArray(PAIR.toByteArray(pair));
-      Pair replayed = Revision.V4.call(() -> PAIR.fromByteArray(PAIR.toByteArray(pair)));
+      Pair earlier =
+          CodecRules.FOURTH_RELEASE.call(() -> PAIR.fromByteArray(PAIR.toByteArray(pair)));
 
       assertThat(copy.first).isSameAs(copy.second);
-      assertThat(replayed.first).isNotSameAs(replayed.second);
+      assertThat(earlier.first).isNotSameAs(earlier.second);
     }
-    assertThat(ReplayRules.DUPLICATED_CONCURRENT_OBJECTS.isActiveIn(Revision.V4)).isTrue();
   }
 
   @Test

@@ -3,8 +3,7 @@ package dev.ebb.api.codec;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.ebb.api.compat.ReplayRules;
-import dev.ebb.api.compat.Revision;
+import dev.ebb.api.compat.CodecRules;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -53,12 +52,10 @@ class RecordMapsTest {
     var basic = new Item("basic");
     Map<Item, Item> plans =
         Map.of(new Item("1"), basic, new Item("2"), new Item("premium"), new Item("3"), basic);
-    byte[] stored = Revision.V4.call(() -> LINKS.toByteArray(new Links(List.of(), plans)));
+    byte[] stored =
+        CodecRules.FOURTH_RELEASE.call(() -> LINKS.toByteArray(new Links(List.of(), plans)));
 
     assertThat(LINKS.fromByteArray(stored).targets).hasToString("{1=basic, 2=premium, 3=basic}");
-    assertThat(ReplayRules.MISCOUNTED_MAP_KEYS.isActiveIn(Revision.V4)).isTrue();
-    assertThat(Revision.V4.call(() -> LINKS.fromByteArray(stored)).targets)
-        .hasToString("{1=basic, 2=premium, 3=premium}");
   }
 
   @Test
@@ -87,8 +84,7 @@ class RecordMapsTest {
     assertThat(key.toByteArray()).isEqualTo(sorted);
     assertThat(RANKS.toByteArray(new Ranks(new HashMap<>(ranks.byName)))).isEqualTo(sorted);
     assertThat(RANKS.toByteArray(new Ranks(Map.copyOf(ranks.byName)))).isEqualTo(sorted);
-    assertThat(ReplayRules.RESORTED_RECORD_MAPS.isActiveIn(Revision.V4)).isTrue();
-    assertThat(Revision.V4.call(() -> RANKS.toByteArray(ranks))).isEqualTo(sorted);
+    assertThat(CodecRules.FOURTH_RELEASE.call(() -> RANKS.toByteArray(ranks))).isEqualTo(sorted);
   }
 
   @Test

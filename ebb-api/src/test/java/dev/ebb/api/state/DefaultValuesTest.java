@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.ebb.api.Format;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
-import dev.ebb.api.compat.LegacyForm;
-import dev.ebb.api.compat.Revision;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -57,21 +55,6 @@ class DefaultValuesTest {
 
     assertThat(List.copyOf(factory.get().countsByPath().keySet()))
         .containsExactlyInAnyOrder(List.of("a"), List.of("b"));
-  }
-
-  @Test
-  void sharesUnmodifiableMapOnlyWithinReplayOfEarlierRelease() {
-    Totals original = createTwoGroups();
-    Codec<Totals> codec = Codecs.ofRecord(Totals.class);
-    Supplier<Totals> factory = LegacyForm.call(() -> createFactory(original, codec));
-
-    Revision.V2.call(factory).groups().get("a").add(1L);
-
-    assertThat(Revision.V1.call(factory)).isSameAs(original);
-    assertThat(Revision.V2.call(factory).groups().get("a")).containsExactly(1L);
-    assertThat(factory.get().groups().get("a")).isEmpty();
-    assertThat(LegacyForm.call(() -> createFactory(original, codec)).get().groups().get("a"))
-        .isEmpty();
   }
 
   @Test
@@ -161,8 +144,6 @@ class DefaultValuesTest {
     Supplier<Label> defaults = createFactory(none, codec);
 
     assertThat(defaults.get()).isSameAs(none);
-    assertThat(Revision.V2.call(LegacyForm.call(() -> createFactory(none, codec))))
-        .isNotSameAs(none);
   }
 
   @Test

@@ -4,8 +4,6 @@ import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Schema;
 import dev.ebb.api.compat.DocumentOutline;
 import dev.ebb.api.compat.LegacyForm;
-import dev.ebb.api.compat.ReplayRules;
-import dev.ebb.cluster.metadata.Layout;
 import dev.ebb.deploy.ClassScanner;
 import dev.ebb.runtime.graph.ProbeTimeout;
 import dev.ebb.runtime.graph.StoredCodecs;
@@ -42,14 +40,6 @@ final class FormHazards {
         .keySet()
         .removeIf(codec -> !LegacyForm.call(() -> KeyCodecs.mayUseFormat(codec)));
     var changes = new ArrayList<Change>();
-    if (ReplayRules.UNMATCHED_CONVERTED_KEYS.isActive()
-        && (!subjectsByKeyCodec.isEmpty() || createsNamedStates(topology.layout()))) {
-      changes.add(
-          new Change(
-              Change.Severity.REKEYING,
-              "at feature level 4, a key that JSON has altered would not find its state; raise the"
-                  + " level with 'ebb feature-level', and then deploy"));
-    }
     subjectsByKeyCodec.forEach(
         (codec, subject) -> {
           if (ProbeTimeout.callWithTimeout(() -> Optional.of(hasLossyLegacyForm(codec)))
@@ -76,13 +66,6 @@ final class FormHazards {
                             + " decode, whose bytes change; check that no key or message depends on"
                             + " them")));
     return changes;
-  }
-
-  /** No check sees the key codec of a descriptor that a call creates. */
-  private static boolean createsNamedStates(Layout layout) {
-    return layout.outlines().values().stream()
-        .flatMap(outline -> outline.createdStates().stream())
-        .anyMatch(name -> name.startsWith("map ") || name.startsWith("blob "));
   }
 
   /**

@@ -10,11 +10,9 @@ import dev.ebb.api.codec.Schema;
 import dev.ebb.api.codec.SelfDescribingCodec;
 import dev.ebb.api.codec.StaleFields;
 import dev.ebb.api.compat.DocumentOutline;
+import dev.ebb.api.compat.FirstRelease;
 import dev.ebb.api.compat.LegacyForm;
-import dev.ebb.api.compat.ReplayRules;
-import dev.ebb.api.compat.Revision;
 import dev.ebb.json.jackson.Binding;
-import dev.ebb.json.jackson.Bindings;
 import dev.ebb.json.jackson.ContainerOrder;
 import dev.ebb.json.jackson.TimePatterns;
 import java.lang.reflect.RecordComponent;
@@ -60,9 +58,9 @@ public final class LegacyJson<T> implements Codec<T> {
   private final PatternedTimes times;
   private final OmittedFields<T> omittedFields;
   private final UnwrappedNames unwrappedNames;
-  private final Bindings<T> values;
-  private final Bindings<T> keys;
-  private final Map<StaleFields, Bindings<T>> filteringBindings = new ConcurrentHashMap<>();
+  private final Binding<T> values;
+  private final Binding<T> keys;
+  private final Map<StaleFields, Binding<T>> filteringBindings = new ConcurrentHashMap<>();
   private final Map<StaleFields, ObjectMapper> filteringPlainMappers = new ConcurrentHashMap<>();
   private final Schema schema;
 
@@ -87,8 +85,8 @@ public final class LegacyJson<T> implements Codec<T> {
     isText = mapper.tokenStreamFactory() instanceof JsonFactory;
     times = new PatternedTimes(plainMapper);
     unwrappedNames = new UnwrappedNames(type, plainMapper);
-    values = new Bindings<>(() -> createBinding(createMapper(/* isKey= */ false)));
-    keys = new Bindings<>(() -> createBinding(createMapper(/* isKey= */ true)));
+    values = createBinding(createMapper(/* isKey= */ false));
+    keys = createBinding(createMapper(/* isKey= */ true));
     schema =
         new Schema.Document(
             new DocumentOutline(
@@ -110,7 +108,7 @@ public final class LegacyJson<T> implements Codec<T> {
       boolean isUnion) {
     ClassLoader classLoader = findClassLoader(type);
     return () ->
-        Revision.LATEST.call(
+        FirstRelease.suspend(
             () -> new LegacyJson<>(type, classLoader, mapper, directParser, binaryCodec, isUnion));
   }
 
@@ -148,14 +146,11 @@ public final class LegacyJson<T> implements Codec<T> {
 
   /** Keys, and the bytes that a pipeline gets for its own use, must stay as they were. */
   private static boolean keepsOmittedFields() {
-    return SelfDescribingCodec.isEnabled()
-        && !KeyEncoding.isActive()
-        && !ReplayRules.OMITTED_JSON_FIELDS.isActive();
+    return SelfDescribingCodec.isEnabled() && !KeyEncoding.isActive() && !FirstRelease.isEmulated();
   }
 
   private Binding<T> getBinding() {
-    return (KeyEncoding.isActive() && !ReplayRules.PRESENTED_JSON.isActive() ? keys : values)
-        .getCurrent();
+    return KeyEncoding.isActive() ? keys : values;
   }
 
   private T readJson(Bytes json) {
@@ -164,7 +159,7 @@ public final class LegacyJson<T> implements Codec<T> {
     if (value != null) {
       return value;
     }
-    boolean repairsForm = isText && !ReplayRules.MISREAD_EARLIER_JSON.isActive();
+    boolean repairsForm = isText && !FirstRelease.isEmulated();
     if (repairsForm && LegacyForm.mayBeOfFirstRelease() && hasTypeIds(json)) {
       return readWithTypeIds(json, staleFields).orElseThrow();
     }
@@ -177,13 +172,11 @@ public final class LegacyJson<T> implements Codec<T> {
   }
 
   private Binding<T> getFilteringBinding(StaleFields staleFields) {
-    Supplier<Binding<T>> factory =
-        () ->
+    return filteringBindings.computeIfAbsent(
+        staleFields,
+        _ ->
             createBinding(
-                StaleFieldFilter.addFilter(createMapper(/* isKey= */ false), staleFields));
-    return filteringBindings
-        .computeIfAbsent(staleFields, _ -> new Bindings<>(factory))
-        .getCurrent();
+                StaleFieldFilter.addFilter(createMapper(/* isKey= */ false), staleFields)));
   }
 
   /**
@@ -202,7 +195,7 @@ public final class LegacyJson<T> implements Codec<T> {
 
   /** Release 0.1.0 stored the type IDs of default typing, which {@link TypeTags} does not read. */
   private Optional<T> readWithTypeIds(Bytes json, StaleFields staleFields) {
-    if (ReplayRules.CONFLICTING_TYPE_TAGS.isActive()
+    if (FirstRelease.isEmulated()
         || plainMapper.deserializationConfig().getDefaultTyper(null) == null) {
       return Optional.empty();
     }
@@ -220,20 +213,18 @@ public final class LegacyJson<T> implements Codec<T> {
   private ObjectMapper createMapper(boolean isKey) {
     MapperBuilder<?, ?> builder = plainMapper.rebuild();
     UnaryOperator<ValueSerializer<Object>> annotatedWrapper = UnaryOperator.identity();
-    if (!ReplayRules.PRESENTED_JSON.isActive()) {
-      AnnotatedReaders.register(builder);
-      PresentationRules.registerReaders(builder);
-      if (!isKey) {
-        builder.addModule(NestedUnwrapping.createModule(() -> {}));
-        PresentationRules.registerWriters(
-            builder, BoundProperties.findProperties(type, plainMapper), times);
-        annotatedWrapper = annotated -> PresentationRules.wrapAnnotatedWriter(annotated, times);
-      }
-      // The first module's serializer is the outermost, and so decides on the order.
-      builder.addModules(
-          ContainerOrder.createModule(type, /* isStored= */ true),
-          TimePatterns.createModule(/* isStored= */ true, plainMapper));
+    AnnotatedReaders.register(builder);
+    PresentationRules.registerReaders(builder);
+    if (!isKey) {
+      builder.addModule(NestedUnwrapping.createModule(() -> {}));
+      PresentationRules.registerWriters(
+          builder, BoundProperties.findProperties(type, plainMapper), times);
+      annotatedWrapper = annotated -> PresentationRules.wrapAnnotatedWriter(annotated, times);
     }
+    // The first module's serializer is the outermost, and so decides on the order.
+    builder.addModules(
+        ContainerOrder.createModule(type, /* isStored= */ true),
+        TimePatterns.createModule(/* isStored= */ true, plainMapper));
     TypeTags.register(ExactStoredValues.configure(builder), classLoader);
     SubclassCheck.register(builder, type, annotatedWrapper);
     return builder.build();

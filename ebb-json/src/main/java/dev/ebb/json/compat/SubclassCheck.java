@@ -1,7 +1,6 @@
 package dev.ebb.json.compat;
 
 import dev.ebb.api.codec.DecodingException;
-import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.json.jackson.Binding;
 import dev.ebb.json.jackson.SerializerDecorator;
 import java.util.ArrayList;
@@ -182,9 +181,7 @@ final class SubclassCheck {
       if (!Binding.isBeanSerializer(_delegatee)) {
         recordUpcast(value);
       }
-      if (TypeTags.isTagWriter(typeSerializer)
-          && !supportsTypeIds(_delegatee)
-          && !ReplayRules.CONFLICTING_TYPE_TAGS.isActive()) {
+      if (TypeTags.isTagWriter(typeSerializer) && !supportsTypeIds(_delegatee)) {
         super.serialize(value, generator, context);
       } else {
         super.serializeWithType(value, generator, context, typeSerializer);

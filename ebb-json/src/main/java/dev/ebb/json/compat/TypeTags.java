@@ -1,6 +1,5 @@
 package dev.ebb.json.compat;
 
-import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.json.jackson.ExactDecimalParser;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -213,9 +212,7 @@ final class TypeTags {
     /** Jackson calls it for a type that is mapped to another, and the superclass throws. */
     @Override
     public StdTypeResolverBuilder withDefaultImpl(Class<?> defaultClass) {
-      return ReplayRules.CONFLICTING_TYPE_TAGS.isActive()
-          ? super.withDefaultImpl(defaultClass)
-          : this;
+      return this;
     }
 
     @Override
@@ -299,7 +296,7 @@ final class TypeTags {
     /** The tag has replaced the type ID that a polymorphic class would have. */
     private static Object readTaggedValue(
         JsonParser parser, JavaType type, DeserializationContext context) {
-      return ReplayRules.CONFLICTING_TYPE_TAGS.isActive() || parser.hasToken(JsonToken.VALUE_NULL)
+      return parser.hasToken(JsonToken.VALUE_NULL)
           ? context.readValue(parser, type)
           : context.findContextualValueDeserializer(type, null).deserialize(parser, context);
     }

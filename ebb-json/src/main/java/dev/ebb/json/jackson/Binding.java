@@ -2,7 +2,7 @@ package dev.ebb.json.jackson;
 
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.DecodingException;
-import dev.ebb.api.compat.ReplayRules;
+import dev.ebb.api.compat.FirstRelease;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -29,7 +29,7 @@ public final class Binding<T> {
 
   private final Function<Bytes, JsonParser> parserFactory;
 
-  /** Replaces the reader and the writer under {@link ReplayRules#PLAIN_JSON_MAPPER}. */
+  /** Replaces the reader and the writer while {@link FirstRelease#isEmulated}. */
   private final ObjectMapper plainMapper;
 
   public Binding(
@@ -69,16 +69,13 @@ public final class Binding<T> {
       return value;
     } catch (JacksonException | NumberFormatException e) {
       String message = "malformed " + type.getSimpleName() + ": " + e.getMessage();
-      if (!ReplayRules.RAW_JSON_ERRORS.isActive()) {
-        // Jackson may quote half of a surrogate pair, which no header can carry.
-        throw new DecodingException(Bytes.encodeUtf8(message).decodeUtf8());
-      }
-      throw e instanceof JacksonException ? new DecodingException(message) : e;
+      // Jackson may quote half of a surrogate pair, which no header can carry.
+      throw new DecodingException(Bytes.encodeUtf8(message).decodeUtf8());
     }
   }
 
   public byte[] writeValue(T value) {
-    if (ReplayRules.PLAIN_JSON_MAPPER.isActive()) {
+    if (FirstRelease.isEmulated()) {
       return plainMapper.writerFor(type).writeValueAsBytes(value);
     }
     return (value == null || value.getClass() == type ? writer : subclassWriter)
@@ -86,7 +83,7 @@ public final class Binding<T> {
   }
 
   private @Nullable T readValueOrNull(Bytes json) {
-    if (ReplayRules.PLAIN_JSON_MAPPER.isActive()) {
+    if (FirstRelease.isEmulated()) {
       return plainMapper.readValue(json.toByteArray(), type);
     }
     try (JsonParser parser = new ExactDecimalParser(parserFactory.apply(json))) {

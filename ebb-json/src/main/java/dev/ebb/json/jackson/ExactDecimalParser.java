@@ -1,6 +1,5 @@
 package dev.ebb.json.jackson;
 
-import dev.ebb.api.compat.ReplayRules;
 import java.math.BigDecimal;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -35,10 +34,7 @@ public final class ExactDecimalParser extends JsonParserDelegate {
   public Object getNumberValueDeferred() {
     try {
       return needsBigDecimal() ? getDecimalValue() : super.getNumberValueDeferred();
-    } catch (NumberFormatException e) {
-      if (ReplayRules.RAW_JSON_ERRORS.isActive()) {
-        throw e;
-      }
+    } catch (NumberFormatException _) {
       return getString(); // The exponent overflows, which matters only if the field is read.
     }
   }

@@ -1,6 +1,5 @@
 package dev.ebb.json.jackson;
 
-import dev.ebb.api.compat.ReplayRules;
 import java.math.BigDecimal;
 import java.util.Comparator;
 import java.util.Map;
@@ -47,7 +46,7 @@ public final class ExactValues {
           new StdConverter<Object, Object>() {
             @Override
             public Object convert(Object map) {
-              if (map instanceof SortedMap && !ReplayRules.RESORTED_DECIMAL_MAPS.isActive()) {
+              if (map instanceof SortedMap) {
                 return map;
               }
               var sorted =

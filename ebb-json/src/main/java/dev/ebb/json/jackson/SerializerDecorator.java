@@ -1,7 +1,6 @@
 package dev.ebb.json.jackson;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
-import dev.ebb.api.compat.ReplayRules;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.SerializationConfig;
 import tools.jackson.databind.ValueSerializer;
@@ -18,7 +17,6 @@ public abstract class SerializerDecorator extends DelegatingSerializer {
   public @Nullable ValueSerializer<?> withFormatOverrides(
       SerializationConfig config, JsonFormat.Value overrides) {
     return _delegatee.withFormatOverrides(config, overrides) == null
-            && !ReplayRules.PRESENTED_JSON.isActive()
         ? null
         : super.withFormatOverrides(config, overrides);
   }

@@ -7,7 +7,6 @@ import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.api.codec.RevisionCodec;
-import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.api.compat.Revision;
 import dev.ebb.api.compat.Since;
 import java.util.List;
@@ -57,11 +56,7 @@ public sealed interface BatchSender permits SourceReport, BatchSender.Producer {
         latestMs = Math.max(latestMs, previousMs);
       }
       return new Producer(
-          id,
-          ReplayRules.LAST_RECORD_TIMESTAMP.isActive() ? previousMs : latestMs,
-          Math.max(0, previousMs - firstMs - maxGapMs),
-          messages.size(),
-          isForwarded);
+          id, latestMs, Math.max(0, previousMs - firstMs - maxGapMs), messages.size(), isForwarded);
     }
 
     @Override
@@ -110,10 +105,8 @@ public sealed interface BatchSender permits SourceReport, BatchSender.Producer {
       case Producer producer -> {
         Codecs.LONG.encode(Producer.MARKER, encoder);
         Producer.CODEC.encode(producer, encoder);
-        if (!ReplayRules.ASSUMED_CATCH_UP_RATE.isActive()) {
-          Codecs.INT.encode(producer.recordCount, encoder);
-          Codecs.BOOLEAN.encode(producer.isForwarded, encoder);
-        }
+        Codecs.INT.encode(producer.recordCount, encoder);
+        Codecs.BOOLEAN.encode(producer.isForwarded, encoder);
       }
     }
   }

@@ -1,6 +1,5 @@
 package dev.ebb.runtime.eventtime;
 
-import dev.ebb.api.compat.ReplayRules;
 import java.util.List;
 
 /**
@@ -52,8 +51,7 @@ public record IngressStall(
   }
 
   boolean hasRefusedActiveProducers() {
-    return refusedProducerIds.contains(ACTIVE_PRODUCERS_ID)
-        && !ReplayRules.BRIEF_RECONNECT_WAITS.isActive();
+    return refusedProducerIds.contains(ACTIVE_PRODUCERS_ID);
   }
 
   IngressStall withStartTime(long timeMs) {

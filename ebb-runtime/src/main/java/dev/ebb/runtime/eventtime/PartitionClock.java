@@ -1,7 +1,6 @@
 package dev.ebb.runtime.eventtime;
 
 import dev.ebb.api.EventTimeSettings;
-import dev.ebb.api.compat.ReplayRules;
 import it.unimi.dsi.fastutil.longs.LongList;
 import org.jspecify.annotations.Nullable;
 
@@ -96,8 +95,7 @@ public record PartitionClock(EventClock clock, boolean isStalled, @Nullable Time
     if (backlogMs < jump.eventTimeMs()
         && endsWithBacklog(jump)
         && 2 * silenceMs >= nowMs - jump.arrivalTimeMs()
-        && silenceMs < idleTimeoutMs
-        && !ReplayRules.UNPAUSED_BACKLOGS.isActive()) {
+        && silenceMs < idleTimeoutMs) {
       return new PartitionClock(
           clock,
           isStalled,

@@ -1,7 +1,6 @@
 package dev.ebb.runtime.eventtime;
 
 import dev.ebb.api.EventTimeSettings;
-import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.cluster.control.TaskProgress;
 import dev.ebb.runtime.watermark.MergedWatermark;
 import dev.ebb.runtime.watermark.Watermark;
@@ -102,10 +101,8 @@ public final class PartitionWatermark {
     long nowMs = update.nowMs();
     producers.advanceTime(nowMs);
     hasStarted |= update.sender() != null || !update.times().isEmpty();
-    if (!update.times().isEmpty() && !ReplayRules.FAST_CLOCKS_AT_TASK_TIME.isActive()) {
+    if (!update.times().isEmpty()) {
       limitTimes(update);
-    }
-    if (!update.times().isEmpty() && !ReplayRules.SKIPPED_IDLE_STAGES.isActive()) {
       measureLag(update.times(), nowMs);
     }
     if (!update.times().isEmpty() && !(update.sender() instanceof SourceReport)) {

@@ -1,7 +1,6 @@
 package dev.ebb.runtime.eventtime;
 
 import dev.ebb.api.EventTimeSettings;
-import dev.ebb.api.compat.ReplayRules;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -130,10 +129,7 @@ record ProducerClock(
       return Hold.NONE;
     }
     Recovery pending = findRecovery(availableMs);
-    boolean hasSmallLag =
-        pending == null
-            && lastLagMs <= MAX_CURRENT_LAG_MS
-            && !ReplayRules.BRIEF_FEED_HOLDS.isActive();
+    boolean hasSmallLag = pending == null && lastLagMs <= MAX_CURRENT_LAG_MS;
     long heldMs = hasSmallLag ? Math.max(eventTimeMs, nowMs - MAX_CURRENT_LAG_MS) : eventTimeMs;
     return new Hold(
         hasWrongClock(settings) ? Hold.NO_LIMIT : heldMs,
@@ -221,17 +217,16 @@ record ProducerClock(
    */
   private long selectHoldMs(Arrival batch, EventTimeSettings settings) {
     long disorderMs = settings.maxDisorder().toMillis();
-    boolean isBrief = ReplayRules.BRIEF_FEED_HOLDS.isActive();
-    if (batch.getLagMs() <= Math.max(isBrief ? MAX_CURRENT_LAG_MS : 0, disorderMs / 2)) {
+    if (batch.getLagMs() <= disorderMs / 2) {
       return 0;
     }
     boolean isBehindOthers = batch.getDistanceMs() > disorderMs + MAX_CURRENT_LAG_MS;
     // One slow batch of a producer that is otherwise current says nothing about its next.
+    // A connection's successor has another id, so each reconnect would leave this hold.
     boolean hasLastingLag =
-        !isBrief
-            // A connection's successor has another id, so each reconnect would leave this hold.
-            && batch.hasProducerId
+        batch.hasProducerId
             && (minLagMs <= settings.getMaxAge().toMillis() || gainsOnTaskTime(batch, settings))
+            // One slow batch of a producer that is otherwise current says nothing about its next.
             && lastLagMs > disorderMs / 2
             && (lastLagMs > MAX_CURRENT_LAG_MS || batch.getLagMs() <= MAX_CURRENT_LAG_MS);
     long holdMs = isBehindOthers || hasLastingLag ? 2 * (batch.availableMs - firstBatchMs) : 0;

@@ -1,7 +1,6 @@
 package dev.ebb.runtime.eventtime;
 
 import dev.ebb.api.EventTimeSettings;
-import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.api.compat.Revision;
 import dev.ebb.api.compat.Since;
 import dev.ebb.cluster.control.TaskProgress;
@@ -215,7 +214,7 @@ public final class ProducerTracker {
       shortenWaits(stall.resetDelayMs());
     }
     if (stall.delayedProducerIds().contains(IngressStall.UNKNOWN_PRODUCER_ID)) {
-      hasSilentOwner = !ReplayRules.BRIEF_RECONNECT_WAITS.isActive();
+      hasSilentOwner = true;
       // The holds that have just ended count too, since their deadline may have caused the block.
       addHold(mergeHoldsAfter(Long.MIN_VALUE), MAX_BACKOFF_MS);
     }
@@ -267,7 +266,7 @@ public final class ProducerTracker {
 
   /** Call it with each batch. */
   void recordPath(BatchSender.Producer batch) {
-    if (batch.isForwarded() && !ReplayRules.UNAWAITED_FORWARDERS.isActive()) {
+    if (batch.isForwarded()) {
       forwardedIds.add(batch.id());
     } else {
       forwardedIds.remove(batch.id());
@@ -432,8 +431,7 @@ public final class ProducerTracker {
   private void waitForNewProducer(long id, Hold hold, long timeoutMs) {
     var wait = new Wait(hold, getAvailableMs() + timeoutMs);
     if (id != IngressStall.UNKNOWN_PRODUCER_ID
-        && (waitsByNewId.size() < MAX_PRODUCER_COUNT || waitsByNewId.containsKey(id))
-        && !ReplayRules.FORGOTTEN_NEW_PRODUCERS.isActive()) {
+        && (waitsByNewId.size() < MAX_PRODUCER_COUNT || waitsByNewId.containsKey(id))) {
       wait =
           waitsByNewId.merge(
               id,

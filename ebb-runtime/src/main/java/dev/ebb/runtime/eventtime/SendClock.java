@@ -3,7 +3,6 @@ package dev.ebb.runtime.eventtime;
 import static dev.ebb.runtime.eventtime.ProducerClock.MAX_BATCH_INTERVAL_MS;
 import static dev.ebb.runtime.eventtime.ProducerClock.MAX_CURRENT_LAG_MS;
 
-import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.api.compat.Revision;
 import dev.ebb.api.compat.Since;
 
@@ -117,9 +116,7 @@ record SendClock(
         newLagMs,
         stallStartMs,
         Math.min(stallEndMs, nowMs),
-        ReplayRules.ASSUMED_CATCH_UP_RATE.isActive()
-            ? backlog
-            : backlog.addInterval(interval, newHiddenLagMs));
+        backlog.addInterval(interval, newHiddenLagMs));
   }
 
   /**

@@ -2,7 +2,6 @@ package dev.ebb.runtime.graph;
 
 import dev.ebb.api.compat.CodecRules;
 import dev.ebb.api.compat.LegacyForm;
-import dev.ebb.api.compat.Revision;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -18,11 +17,9 @@ public final class ProbeTimeout {
   /** Returns nothing, and abandons the thread of {@code call}, after {@link #TIMEOUT}. */
   public static <T> Optional<T> callWithTimeout(Supplier<Optional<T>> call) {
     Supplier<Optional<T>> scopedCall = LegacyForm.isActive() ? () -> LegacyForm.call(call) : call;
-    Revision revision = Revision.getCurrent();
     CodecRules rules = CodecRules.getCurrent();
     return CompletableFuture.supplyAsync(
-            () -> rules.call(() -> revision.call(scopedCall)),
-            task -> Thread.ofPlatform().daemon().start(task))
+            () -> rules.call(scopedCall::get), task -> Thread.ofPlatform().daemon().start(task))
         .completeOnTimeout(Optional.empty(), TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
         .join();
   }

@@ -1,7 +1,6 @@
 package dev.ebb.runtime.keyed;
 
 import dev.ebb.api.codec.Codec;
-import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.api.state.BlobState;
 import dev.ebb.api.state.ListState;
 import dev.ebb.api.state.MapState;
@@ -125,8 +124,7 @@ record HandleFactory(
    * form that selects a key's encoding by its entries cannot have them dropped at an unlogged time.
    */
   private boolean usesExpiringTable(String tableName, boolean isPreferred) {
-    return expiry.getTable(tableName).exists()
-        || (isPreferred && !ReplayRules.QUEUED_EXPIRY.isActive() && !keys.getForm().readsStore());
+    return expiry.getTable(tableName).exists() || (isPreferred && !keys.getForm().readsStore());
   }
 
   private KeyedTable openExpiringTable(String tableName) {

@@ -75,11 +75,6 @@ public final class StageState implements StatePrefetcher {
     return state.getTable(tableName).exists() || factory.expiry().getTable(tableName).exists();
   }
 
-  /** Has the next accesses choose their stored form again, as another revision may run them. */
-  public void clearHandles() {
-    handles.clear();
-  }
-
   /** Returns the current version's schema of a state's values, if the task has used that state. */
   public Optional<Schema> findCurrentSchema(String kind, String stateName) {
     return state.getSchemas().findCurrentSchema(factory.getTableName(kind, stateName));

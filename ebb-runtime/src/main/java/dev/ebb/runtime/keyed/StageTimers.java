@@ -5,7 +5,6 @@ import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
-import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.state.StateUnavailableException;
 import java.util.ArrayList;
 import java.util.List;
@@ -195,9 +194,10 @@ public final class StageTimers {
    */
   public List<Wakeup> takeDueWakeups(long nowMs) {
     flushBuffer();
-    int maxChunkCount = ReplayRules.SMALL_TIMER_BATCHES.isActive() ? 1 : MAX_BATCH_CHUNKS;
     WakeupQueue wakeups = queue.find();
-    return wakeups == null ? List.of() : decodeWakeups(wakeups.takeDueChunks(nowMs, maxChunkCount));
+    return wakeups == null
+        ? List.of()
+        : decodeWakeups(wakeups.takeDueChunks(nowMs, MAX_BATCH_CHUNKS));
   }
 
   /** Hints at where the keys of a batch of records, by {@code keyIndexes}, will add timers. */

@@ -5,7 +5,6 @@ import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
-import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.api.state.ListState;
 import dev.ebb.runtime.keyed.ListHeader.Run;
 import dev.ebb.state.StateUnavailableException;
@@ -147,10 +146,6 @@ public final class StoredList<V> implements ListState<V>, Prefetchable {
     ListHeader header = readHeader();
     if (!header.hasElement(position, position + 1)) {
       return;
-    }
-    // Earlier revisions also removed all elements before it.
-    while (ReplayRules.LIST_PREFIX_EXPIRY.isActive() && header.getStart() < position) {
-      header = removeElement(header, header.getStart());
     }
     removeElement(header, position);
   }

@@ -3,7 +3,6 @@ package dev.ebb.runtime.keyed;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
-import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.api.state.ValueState;
 import dev.ebb.runtime.jit.ClassCopies;
 import dev.ebb.runtime.schema.TaggedCodec;
@@ -76,7 +75,7 @@ public class StoredValue<V> implements ValueState<V>, Prefetchable {
     int length =
         isInRows()
             ? rows.tryCopyCell(keys.getRowIndex(), column.getNumber(), marker)
-            : tryCopyAliasedCell(marker);
+            : KeyBatch.NO_CELL;
     if (length >= 0) {
       return rows.getCopiedCell(length);
     }
@@ -87,12 +86,6 @@ public class StoredValue<V> implements ValueState<V>, Prefetchable {
   /** A column beyond {@link ValueRows#MAX_COLUMN} has no cells: its values have own entries. */
   private boolean isInRows() {
     return column.exists() && column.getNumber() <= ValueRows.MAX_COLUMN;
-  }
-
-  private int tryCopyAliasedCell(byte marker) {
-    return column.exists() && ReplayRules.ALIASED_COLUMNS.isActive()
-        ? rows.tryCopyCell(keys.getRowIndex(), column.getNumber() & ValueRows.MAX_COLUMN, marker)
-        : KeyBatch.NO_CELL;
   }
 
   private @Nullable Decoder searchMarkedCell(byte marker) {
@@ -177,8 +170,7 @@ public class StoredValue<V> implements ValueState<V>, Prefetchable {
   }
 
   private boolean isSetToNull(int cell) {
-    return (cell != ValueRows.NO_CELL || selectOwnEntry().getRaw() != null)
-        && !ReplayRules.NULL_AS_DEFAULT.isActive();
+    return cell != ValueRows.NO_CELL || selectOwnEntry().getRaw() != null;
   }
 
   private void removeFromRow() {

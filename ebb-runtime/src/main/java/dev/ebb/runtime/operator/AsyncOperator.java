@@ -6,7 +6,6 @@ import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.SelfDescribingCodec;
-import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.runtime.graph.Edge;
 import dev.ebb.runtime.operator.CallResults.Result;
 import dev.ebb.runtime.operator.HeldRecords.PendingCall;
@@ -271,7 +270,7 @@ final class AsyncOperator extends Operator implements CallQueue {
 
   /** Returns the origin of the call's result, for a later asynchronous stage. */
   private @Nullable RecordOrigin findResultOrigin(HeldRecords.Entry entry) {
-    if (entry.origin() != null || chain.follows(ReplayRules.HANDOFFS_WITHOUT_ORIGIN)) {
+    if (entry.origin() != null) {
       return entry.origin();
     }
     RedriveHeader.Id id = getCall(entry).id();

@@ -6,9 +6,6 @@ import dev.ebb.api.Pipeline;
 import dev.ebb.api.Stage;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Encoder;
-import dev.ebb.api.compat.FeatureLevel;
-import dev.ebb.api.compat.ReplayRules;
-import dev.ebb.api.compat.Revision;
 import dev.ebb.api.external.ExternalValue;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.runtime.eventtime.BatchSender;
@@ -68,9 +65,6 @@ final class ChainContext {
   /** Whether every call is undone, and only serves to find out which state it reads. */
   boolean isSpeculative;
 
-  /** The revision that first ran the current block, whose outputs a replay must repeat. */
-  Revision revision = FeatureLevel.getActive();
-
   /** Receives each key that a selector returns, with the selector's edge. */
   @Nullable BiConsumer<Edge, Object> keyObserver;
 
@@ -117,7 +111,6 @@ final class ChainContext {
   private final @Nullable BatchKeys keys;
   private final ExternalValue.Resolver resolver = this::resolveValue;
   private final Encoder scratch;
-  private long watermarkRequestCount;
   private long inputParentPosition;
   private long nextInputIndex;
 
@@ -200,25 +193,9 @@ final class ChainContext {
     }
   }
 
-  /** Returns whether the current block is the replay of one that ran with {@code rule}. */
-  boolean follows(ReplayRules rule) {
-    return rule.isActiveIn(revision);
-  }
-
   /** Returns whether the state of {@code stage} expires by the time that its inputs confirm. */
   boolean expiresByConfirmation(Stage stage) {
     return stage.isJoin() || sendTimes.isReadBy(stage);
-  }
-
-  /** Has each stage send its watermark in the current block, changed or not. */
-  void requestWatermarkRepeat() {
-    if (!follows(ReplayRules.UNREPEATED_WATERMARKS)) {
-      watermarkRequestCount++;
-    }
-  }
-
-  long getWatermarkRequestCount() {
-    return watermarkRequestCount;
   }
 
   /** Throws an exception if the call that {@code site} is about to make must be skipped. */
@@ -252,9 +229,9 @@ final class ChainContext {
     }
   }
 
-  /** Runs {@code step} with the semantics of the release that first ran the current block. */
+  /** Runs {@code step} with the version's stored form and the task's external values. */
   <T> T callInBlockScope(Supplier<T> step) {
-    return topology.callInForm(() -> revision.call(() -> resolver.callInScope(step)));
+    return topology.callInForm(() -> resolver.callInScope(step));
   }
 
   /** Only a stage's own calls can be undone and repeated. */
@@ -267,9 +244,7 @@ final class ChainContext {
     try {
       return externalValues.findValue(value, timeMs);
     } catch (StateUnavailableException miss) {
-      if (!follows(ReplayRules.CAUGHT_EXTERNAL_MISSES)) {
-        operator.failCall(miss);
-      }
+      operator.failCall(miss);
       throw miss;
     }
   }
@@ -364,10 +339,6 @@ final class ChainContext {
   Encoder beginRecord() {
     scratch.clear();
     return scratch;
-  }
-
-  void sendHandoff(int targetChain, int targetShard, CRC32C checksum) {
-    sendHandoff(targetChain, targetShard, checksum, scratch);
   }
 
   /** {@code checksum} gets {@code checkedForm} in place of the record's bytes. */

@@ -6,8 +6,6 @@ import dev.ebb.api.TableFunction;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.DecodingException;
-import dev.ebb.api.compat.ReplayRules;
-import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.control.Counters;
 import dev.ebb.cluster.control.RowRequest;
@@ -16,7 +14,6 @@ import dev.ebb.cluster.metadata.Layout;
 import dev.ebb.runtime.eventtime.BatchSender;
 import dev.ebb.runtime.eventtime.IngressStall;
 import dev.ebb.runtime.eventtime.SendTime;
-import dev.ebb.runtime.eventtime.compat.Stall;
 import dev.ebb.runtime.graph.Edge;
 import dev.ebb.runtime.graph.Speculation;
 import dev.ebb.runtime.graph.Topology;
@@ -175,25 +172,6 @@ public final class ChainExecutor {
     stageObserver = observer;
   }
 
-  public Revision getRevision() {
-    return chain.revision;
-  }
-
-  /** Sets the revision that the following blocks run with. */
-  public void setRevision(Revision revision) {
-    if (revision != chain.revision) {
-      Arrays.stream(operators).forEach(Operator::onRevisionChanged);
-    }
-    chain.revision = revision;
-    if (!watermarks.matchesReplayRules()) {
-      watermarks = new ChainWatermarks(chain, operators);
-      isLoaded = false;
-    }
-    if (chain.follows(ReplayRules.LOSSY_KEYS)) {
-      chain.state.getSchemas().markLegacyKeys();
-    }
-  }
-
   /** Calls {@code step} with the codecs and formats of the release that first ran the block. */
   public <T> T callInBlock(Supplier<T> step) {
     return chain.callInBlockScope(step);
@@ -223,7 +201,7 @@ public final class ChainExecutor {
     chain.deadLetters.beginBlock();
     chain.timeMs = timeMs;
     chain.timerClockMs = timeMs;
-    boolean isBounded = !chain.isSpeculative && !chain.follows(ReplayRules.UNBOUNDED_OUTPUT);
+    boolean isBounded = !chain.isSpeculative;
     for (OutputQueue queue : chain.output.getQueues()) {
       queue.beginBlock(isBounded);
     }
@@ -232,7 +210,6 @@ public final class ChainExecutor {
       operator.beginBlock();
     }
 
-    combineStages.beginBlock();
     routers.forEach(Partitioner::beginBlock);
     for (HandoffReader reader : readersByLink) {
       if (reader != null) {
@@ -272,11 +249,6 @@ public final class ChainExecutor {
     watermarks.offerStall(stall);
   }
 
-  /** Like {@link #offerStall}, for a block of an earlier release. */
-  public void offerLegacyStall(Stall stall) {
-    watermarks.offerLegacyStall(stall);
-  }
-
   /** Gives the block that has just begun watermarks. Earlier blocks must have had their records. */
   public void offerWatermarks(List<LinkWatermark> links) {
     watermarks.offerWatermarks(links);
@@ -299,11 +271,6 @@ public final class ChainExecutor {
   /** Returns the queues of the asynchronous stages, or null until a block has loaded them. */
   public @Nullable List<? extends CallQueue> findCallQueues() {
     return isLoaded ? asyncOperators : null;
-  }
-
-  /** Has a replayed block of an earlier release send all watermarks, changed or not. */
-  public void repeatWatermarks() {
-    chain.requestWatermarkRepeat();
   }
 
   /** Ends a block whose last {@link #drain} has returned true. It may write dead letters. */
@@ -458,11 +425,9 @@ public final class ChainExecutor {
       return;
     }
     try {
-      if (HandoffHeader.isWatermark(header)) {
-        reader.readWatermark(decoder);
-      } else if (HandoffHeader.isEndOfRows(header)) {
+      if (HandoffHeader.isEndOfRows(header)) {
         reader.readEndOfRows(decoder, senderVersion, position);
-      } else {
+      } else if (!HandoffHeader.isWatermark(header)) { // Only old backups have such handoffs.
         reader.readRecord(
             encoded.array(),
             encoded.offset() + encoded.length() - decoder.getRemaining(),
@@ -601,7 +566,7 @@ public final class ChainExecutor {
 
   /** Returns about how much of the heap the current block takes between two steps. */
   public long estimateHeldBytes() {
-    long byteCount = chain.topology.callInForm(() -> chain.revision.call(this::sumOperatorBytes));
+    long byteCount = chain.topology.callInForm(this::sumOperatorBytes);
     heldRecordSizes.finishEstimates();
     chain.state.trimBuffers();
     return byteCount + chain.output.getBlockBytes();
@@ -749,12 +714,9 @@ public final class ChainExecutor {
         return true;
       }
     }
-    if (abandonedRecords.releaseNextRecord()
-        || (!chain.follows(ReplayRules.UNFIRED_OVERDUE_TIMERS) && fireOverdueTimers(shouldYield))
-        || expireEntries()) {
+    if (abandonedRecords.releaseNextRecord() || fireOverdueTimers(shouldYield) || expireEntries()) {
       return true;
     }
-    long requestCount = chain.getWatermarkRequestCount();
     for (Operator operator : operators) {
       StageWatermark watermark = operator.watermark;
       if (watermark != null) {
@@ -768,10 +730,7 @@ public final class ChainExecutor {
         watermark.publishTime(operatorsByStage);
       }
     }
-    if (chain.expiry != null && chain.expiry.expireJoinEntries(watermarks.getJoinTimeMs())) {
-      return true;
-    }
-    return chain.getWatermarkRequestCount() > requestCount; // Earlier stages have not seen it.
+    return chain.expiry != null && chain.expiry.expireJoinEntries(watermarks.getJoinTimeMs());
   }
 
   private static Operator createOperator(ChainContext chain, Stage stage) {

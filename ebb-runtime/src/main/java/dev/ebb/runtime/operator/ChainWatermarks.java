@@ -1,11 +1,8 @@
 package dev.ebb.runtime.operator;
 
 import dev.ebb.api.Stage;
-import dev.ebb.api.compat.ReplayRules;
-import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.control.TaskProgress;
 import dev.ebb.runtime.eventtime.IngressStall;
-import dev.ebb.runtime.eventtime.compat.Stall;
 import dev.ebb.runtime.graph.Edge;
 import dev.ebb.runtime.graph.StageGraph;
 import dev.ebb.runtime.watermark.LinkWatermark;
@@ -18,38 +15,27 @@ import org.jspecify.annotations.Nullable;
 /** The watermarks of one task's stages, and what they exchange with other tasks. */
 final class ChainWatermarks {
   private final ChainContext chain;
-  private final Revision revision;
-  private final boolean usesHandoffs;
   private final List<StageWatermark> stages = new ArrayList<>();
   private final List<StageWatermark> joins;
   private final List<PartitionSource> partitionSources = new ArrayList<>();
   private @Nullable Runnable pendingStall;
 
-  /** Sets the watermark of each of {@code operators}, by the rules of the current block. */
+  /** Sets the watermark of each of {@code operators}. */
   ChainWatermarks(ChainContext chain, Operator[] operators) {
     this.chain = chain;
-    revision = chain.revision;
-    usesHandoffs = chain.follows(ReplayRules.WATERMARK_HANDOFFS);
     StageGraph graph = chain.topology.graph();
     var timerOperators = new ArrayList<Operator>();
     for (Operator operator : operators) {
       List<Edge> edges =
           graph.getEdges().stream()
               .filter(edge -> edge.upstream().index() == operator.stage.index())
-              .filter(
-                  edge ->
-                      usesHandoffs
-                          ? graph.carriesEventTime(edge)
-                          : graph.carriesWatermarks(edge) || chain.sendTimes.isCarriedBy(edge))
+              .filter(edge -> graph.carriesWatermarks(edge) || chain.sendTimes.isCarriedBy(edge))
               .toList();
-      operator.watermark = null;
       if (!edges.isEmpty()
           || operator.stage.usesEventTime()
-          || (chain.expiresByConfirmation(operator.stage) && !usesHandoffs)) {
+          || chain.expiresByConfirmation(operator.stage)) {
         operator.watermark =
-            usesHandoffs
-                ? new ReplayedStageWatermark(chain, operator, edges)
-                : new StageWatermark(chain, operator, edges, List.copyOf(timerOperators));
+            new StageWatermark(chain, operator, edges, List.copyOf(timerOperators));
         stages.add(operator.watermark);
         if (operator.watermark.source instanceof PartitionSource source && !chain.isSpeculative) {
           partitionSources.add(source);
@@ -67,12 +53,6 @@ final class ChainWatermarks {
     }
   }
 
-  boolean matchesReplayRules() {
-    return usesHandoffs
-        ? chain.follows(ReplayRules.WATERMARK_HANDOFFS)
-        : revision == chain.revision;
-  }
-
   boolean isEmpty() {
     return stages.isEmpty();
   }
@@ -87,13 +67,6 @@ final class ChainWatermarks {
           partitionSources.forEach(source -> source.applyStall(stall));
           chain.sendTimes.applyStall(stall);
         };
-  }
-
-  void offerLegacyStall(Stall stall) {
-    if (usesHandoffs) {
-      pendingStall =
-          () -> stages.forEach(stage -> ((ReplayedStageWatermark) stage).applyStall(stall));
-    }
   }
 
   /** Applies the offered stall once. The watermarks must be loaded. */
@@ -132,7 +105,7 @@ final class ChainWatermarks {
 
   /** See {@link ChainExecutor#createWatermarkReport}. */
   @Nullable WatermarkReport createReport() {
-    if (stages.isEmpty() || usesHandoffs) {
+    if (stages.isEmpty()) {
       return WatermarkReport.EMPTY;
     }
     if (chain.output.hasQueuedRecords()) {
@@ -151,9 +124,6 @@ final class ChainWatermarks {
 
   /** Returns a time before which only an input can change a watermark or a join's records. */
   long getWakeupTimeMs() {
-    if (usesHandoffs) {
-      return 0; // The first block after the replay creates the first report.
-    }
     long earliestMs = Long.MAX_VALUE;
     for (StageWatermark stage : stages) {
       earliestMs = Math.min(earliestMs, stage.getWakeupTimeMs());

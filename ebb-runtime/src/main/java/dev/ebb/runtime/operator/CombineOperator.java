@@ -8,7 +8,6 @@ import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.api.codec.Schema;
 import dev.ebb.api.codec.SelfDescribingCodec;
-import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.runtime.keyed.BatchKeys;
 import dev.ebb.runtime.operator.CombineGroups.Group;
 import dev.ebb.runtime.schema.HistoryDecoder;
@@ -87,7 +86,8 @@ final class CombineOperator extends Operator {
     }
     RecordOrigin origin = storesOrigins() ? deriveStoredOrigin() : null;
     hasOrigins |= origin != null;
-    groups.addInput(encodesGroups() ? isolateRecord(record) : record, getCallPosition(), origin);
+    groups.addInput(
+        chain.isSpeculative ? record : isolateRecord(record), getCallPosition(), origin);
     if (groups.getGroups().size() >= MAX_GROUP_COUNT) {
       flushGroups();
     } else if (flushTimeMs == Long.MAX_VALUE) {
@@ -111,17 +111,8 @@ final class CombineOperator extends Operator {
     return true;
   }
 
-  /** Returns whether the current block's revision encodes the groups at the block's end. */
-  boolean encodesGroups() {
-    return !chain.follows(ReplayRules.UNENCODED_COMBINE_GROUPS) && !chain.isSpeculative;
-  }
-
-  boolean hasUnencodedGroups() {
-    return groups.hasChanges();
-  }
-
   void finishBlock() {
-    if (encodesGroups() && groups.hasChanges()) {
+    if (!chain.isSpeculative && groups.hasChanges()) {
       groups.encodeChangedGroups(getBufferPosition());
       long sizeBytes = 0;
       for (Group group : groups.getGroups()) {
@@ -133,7 +124,6 @@ final class CombineOperator extends Operator {
     }
   }
 
-  /** Only a block of an earlier revision leaves groups to encode here, or to describe. */
   List<CombineBuffer> takeSnapshot() {
     var records = new ArrayList<Bytes>(groups.getGroups().size());
     var rejected = new ArrayList<Bytes>();
@@ -212,12 +202,12 @@ final class CombineOperator extends Operator {
    * record that its codec rejects fails here, and not with the rest of its group.
    */
   private Object isolateRecord(Object record) {
-    if (!hasMutableParts && hasCheckedInputs && !chain.follows(ReplayRules.UNCHECKED_EMITS)) {
+    if (!hasMutableParts && hasCheckedInputs) {
       return record;
     }
     Encoder encoded = chain.beginRecord();
     codec.encode(record, encoded);
-    if (!hasMutableParts || chain.follows(ReplayRules.SHARED_COMBINE_INPUTS)) {
+    if (!hasMutableParts) {
       return record;
     }
     decoder.reset(encoded.getArray(), 0, encoded.getSize());
@@ -226,9 +216,7 @@ final class CombineOperator extends Operator {
 
   /** The block's logged share of the worker's memory bounds the buffers of all tasks together. */
   private long getMaxBufferBytes() {
-    return chain.follows(ReplayRules.FIXED_COMBINE_LIMIT)
-        ? MAX_BUFFER_BYTES
-        : Math.min(MAX_BUFFER_BYTES, chain.output.getMaxBlockBytes());
+    return Math.min(MAX_BUFFER_BYTES, chain.output.getMaxBlockBytes());
   }
 
   private long getBufferPosition() {

@@ -19,16 +19,6 @@ final class CombineStages {
     unrestoredBuffers = buffers;
   }
 
-  /** What a block of an earlier revision has left continues as its snapshot would. */
-  void beginBlock() {
-    for (CombineOperator combiner : combiners) {
-      if (combiner.hasUnencodedGroups() && combiner.encodesGroups()) {
-        unrestoredBuffers = takeSnapshot();
-        combiners.forEach(CombineOperator::discardGroups);
-      }
-    }
-  }
-
   boolean hasUnrestoredBuffers() {
     return !unrestoredBuffers.isEmpty();
   }

@@ -8,7 +8,6 @@ import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Schema;
 import dev.ebb.api.compat.LegacyForm;
-import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.runtime.graph.Edge;
 import dev.ebb.runtime.keyed.BatchKeys;
 import dev.ebb.runtime.schema.HistoryDecoder;
@@ -101,7 +100,7 @@ final class DeadLetterReplayer {
       chooseState(header);
       Object foreignKey = deliverUnlessForeign(deadLetter, header);
       if (foreignKey != null) {
-        if (isForwarded || chain.follows(ReplayRules.UNFORWARDED_REPLAYS)) {
+        if (isForwarded) {
           throw chain.deadLetters.createOrphanError();
         }
         chain.deadLetters.forwardDeadLetter(deadLetter, header, chain.selectShard(foreignKey));
@@ -179,13 +178,11 @@ final class DeadLetterReplayer {
     KeyType<Object> keyType = Objects.requireNonNull(target.stage.keyType());
     Object key =
         header.key() == null ? timer.parseKey(keyType.codec()) : header.decodeKey(keyType.codec());
-    if (!chain.follows(ReplayRules.UNFORWARDED_REPLAYS)) {
-      if (header.key() == null) {
-        timer.requireKeyText(keyType.formatKey(key));
-      }
-      if (!chain.ownsKey(keyType, key)) {
-        return key;
-      }
+    if (header.key() == null) {
+      timer.requireKeyText(keyType.formatKey(key));
+    }
+    if (!chain.ownsKey(keyType, key)) {
+      return key;
     }
     target.restoreTimer(
         key, timer.getTimeMs(), header.input().equals(FailedTimer.PROCESSING_TIME_INPUT));
@@ -242,9 +239,7 @@ final class DeadLetterReplayer {
     Codec<Object> codec = edge.input().codec();
     Function<Decoder, Object> reader =
         decoder -> {
-          boolean needsCheck =
-              !chain.follows(ReplayRules.UNCHECKED_REPLAY_SCHEMA)
-                  && !isCheckedByDeploys(written, edge);
+          boolean needsCheck = !isCheckedByDeploys(written, edge);
           if (needsCheck) {
             requireNoReplacement(
                 written, edge, header.hasOutlines() ? Role.RECORD : Role.LEGACY_RECORD);
@@ -252,7 +247,6 @@ final class DeadLetterReplayer {
           Object record = SchemaConversion.createReader(written, codec).apply(decoder);
           if (needsCheck
               && LegacyForm.isActive()
-              && !chain.follows(ReplayRules.UNCHECKED_NESTED_RENAMES)
               && (!header.hasOutlines() || StoredOutline.isTruncated(codec.getSchema()))) {
             JsonRenames.findRename(value, record, codec)
                 .ifPresent(DeadLetterReplayer::rejectReplacement);
@@ -292,7 +286,7 @@ final class DeadLetterReplayer {
 
   /** Returns whether a task of the target's chain can select a record's key on {@code edge}. */
   private boolean canReroute(Edge edge) {
-    return edge.input().keySelector() != null && !chain.follows(ReplayRules.NO_REROUTING);
+    return edge.input().keySelector() != null;
   }
 
   static long getPosition(RedriveHeader.Id id) {

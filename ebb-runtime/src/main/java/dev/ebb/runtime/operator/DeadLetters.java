@@ -8,7 +8,6 @@ import dev.ebb.api.codec.Schema;
 import dev.ebb.api.codec.SelfDescribingCodec;
 import dev.ebb.api.codec.UnsupportedTypeException;
 import dev.ebb.api.compat.LegacyForm;
-import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.cluster.control.Counters;
 import dev.ebb.cluster.control.ErrorTypes;
 import dev.ebb.cluster.metadata.Layout;
@@ -119,9 +118,7 @@ final class DeadLetters {
     }
     if (original != null) {
       writeDeadLetter(stage.name(), original, cause, () -> createHeader(edge, key, record));
-    } else if (input == null
-        || chain.follows(ReplayRules.UNTRACED_REFUSED_RECORDS)
-        || !tryWriteEarlierInput(stage, input, key, messageKey, cause)) {
+    } else if (input == null || !tryWriteEarlierInput(stage, input, key, messageKey, cause)) {
       writeDeadLetter(
           stage.name(), new Message(messageKey, describeRecord(record)), cause, () -> null);
     }
@@ -218,10 +215,7 @@ final class DeadLetters {
       Message original,
       @Nullable Function<RedriveHeader.Id, RedriveHeader> headerFactory) {
     updateOwnChecksum(removedName);
-    RedriveHeader header =
-        headerFactory == null || chain.follows(ReplayRules.UNREPLAYABLE_ORPHANS)
-            ? null
-            : headerFactory.apply(createNegativeId());
+    RedriveHeader header = headerFactory == null ? null : headerFactory.apply(createNegativeId());
     writeDeadLetter(removedName, original, createOrphanError(), () -> header);
   }
 
@@ -259,10 +253,8 @@ final class DeadLetters {
   }
 
   private void updateOwnChecksum(String stageName) {
-    if (!chain.follows(ReplayRules.UNCHECKED_DEAD_LETTERS)) {
-      hasOwnChecksum = true;
-      ownChecksum.update(stageName.getBytes(StandardCharsets.UTF_8));
-    }
+    hasOwnChecksum = true;
+    ownChecksum.update(stageName.getBytes(StandardCharsets.UTF_8));
   }
 
   /** Writes a record of {@link #createReplayableMessage} whose outside call has failed. */
@@ -326,10 +318,7 @@ final class DeadLetters {
 
   /** Keeps {@code replayable} in the store, and writes an excerpt through which it is replayed. */
   private boolean tryStoreLarge(Message replayable, Throwable failure) {
-    byte[] encoded =
-        chain.follows(ReplayRules.TRUNCATED_DEAD_LETTERS)
-            ? null
-            : UserCode.tryCall(() -> Message.CODEC.toByteArray(replayable)).orElse(null);
+    byte[] encoded = UserCode.tryCall(() -> Message.CODEC.toByteArray(replayable)).orElse(null);
     if (encoded == null) {
       return false;
     }
@@ -376,7 +365,7 @@ final class DeadLetters {
         schema,
         headerCount,
         key == null ? new RedriveInputs(chain).listExcludedStages(edge) : null,
-        chain.follows(ReplayRules.REPLAY_TARGET_BY_NAME) ? null : stage.isTopic());
+        stage.isTopic());
   }
 
   static @Nullable Bytes encodeKey(Stage stage, @Nullable Object key) {

@@ -11,21 +11,19 @@ import dev.ebb.runtime.graph.StageGraph;
 final class EmitCheck {
   private EmitCheck() {}
 
-  /** {@code coversStores} includes the joins and asynchronous stages, which store their inputs. */
-  static boolean isRequired(StageGraph graph, Edge edge, boolean coversStores) {
-    return !edge.upstream().forwardsInput() && reachesEncoder(graph, edge, coversStores);
+  static boolean isRequired(StageGraph graph, Edge edge) {
+    return !edge.upstream().forwardsInput() && reachesEncoder(graph, edge);
   }
 
-  private static boolean reachesEncoder(StageGraph graph, Edge edge, boolean coversStores) {
+  private static boolean reachesEncoder(StageGraph graph, Edge edge) {
     Stage target = edge.target();
     return graph.crossesTasks(edge)
         || target.operation() instanceof Stage.Combine
-        || (coversStores && target.storesInputs())
+        || target.storesInputs()
         || (target.forwardsInput()
             && graph.getEdges().stream()
                 .anyMatch(
                     next ->
-                        next.upstream().index() == target.index()
-                            && reachesEncoder(graph, next, coversStores)));
+                        next.upstream().index() == target.index() && reachesEncoder(graph, next)));
   }
 }

@@ -1,7 +1,6 @@
 package dev.ebb.runtime.operator;
 
 import dev.ebb.api.Stage;
-import dev.ebb.api.compat.ReplayRules;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -87,7 +86,7 @@ final class EventTimeKeyedOperator extends KeyedOperator {
     postponedTimeMs = Long.MAX_VALUE;
     releasedBatch = null;
     readHeldWatermark();
-    if (chain.follows(ReplayRules.UNPOSTPONED_TIMERS) || !mustPostponeTimers()) {
+    if (!mustPostponeTimers()) {
       if (releaseDeferredTimers() || super.fireTimers(shouldYield)) {
         return true;
       }
@@ -131,11 +130,6 @@ final class EventTimeKeyedOperator extends KeyedOperator {
   @Override
   boolean mustDeferSuccessors() {
     return false;
-  }
-
-  @Override
-  long getPassedTimeMs(long timeMs) {
-    return getStageWatermarkMs();
   }
 
   /** The watermark stops at the last such timer, so the idle inputs' later times are not late. */

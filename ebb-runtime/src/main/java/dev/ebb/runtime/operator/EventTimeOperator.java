@@ -2,7 +2,6 @@ package dev.ebb.runtime.operator;
 
 import dev.ebb.api.EventTimeSettings;
 import dev.ebb.api.Stage;
-import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.runtime.eventtime.BatchTimes;
 import dev.ebb.runtime.eventtime.SourceReport;
 import java.util.function.ToLongFunction;
@@ -21,11 +20,8 @@ final class EventTimeOperator extends Operator {
     maxSkewMs = settings.maxSkew().toMillis();
   }
 
-  /** Returns a source that follows the rules of the current block. */
   WatermarkSource createWatermarkSource() {
-    return chain.follows(ReplayRules.WATERMARK_HANDOFFS)
-        ? new ReplayedEventTimeSource(chain, stage.name(), settings, times)
-        : new EventTimeSource(chain, stage, settings, times);
+    return new EventTimeSource(chain, stage, settings, times);
   }
 
   @Override
@@ -36,9 +32,7 @@ final class EventTimeOperator extends Operator {
   private void process(Object record) {
     long timeMs = Math.max(0, timeSelector.applyAsLong(record));
     chain.state.rethrowMiss();
-    if (watermark != null
-        && !chain.isSpeculative
-        && (timeMs - chain.timeMs <= maxSkewMs || chain.follows(ReplayRules.UNLIMITED_SKEW))) {
+    if (watermark != null && !chain.isSpeculative && timeMs - chain.timeMs <= maxSkewMs) {
       times.addTime(
           timeMs,
           chain.timeMs,

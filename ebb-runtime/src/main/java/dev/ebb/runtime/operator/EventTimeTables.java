@@ -4,7 +4,7 @@ import dev.ebb.api.EventTimeSettings;
 import dev.ebb.api.Stage;
 import dev.ebb.runtime.eventtime.SourceTable;
 import dev.ebb.runtime.keyed.ExpiryClock;
-import dev.ebb.runtime.watermark.compat.WatermarkBroadcaster;
+import dev.ebb.runtime.watermark.compat.LegacyWatermarkMerger;
 import java.math.BigInteger;
 import java.util.List;
 import java.util.Map;
@@ -26,7 +26,7 @@ public final class EventTimeTables {
         || ExpiryClock.containsTable(tableName)
         || tableName.startsWith(EventTimeSource.TABLE_PREFIX)
         || tableName.startsWith(WatermarkMerger.TABLE_PREFIX)
-        || tableName.startsWith(WatermarkBroadcaster.TABLE_PREFIX);
+        || tableName.startsWith(LegacyWatermarkMerger.BROADCAST_TABLE_PREFIX);
   }
 
   /**
@@ -49,8 +49,8 @@ public final class EventTimeTables {
     if (tableName.equals(SendTimes.TABLE_NAME)) {
       return Optional.empty(); // The new shard calibrates its senders' clocks again.
     }
-    if (tableName.startsWith(WatermarkBroadcaster.TABLE_PREFIX)) {
-      return Optional.empty(); // The new shard has broadcast nothing yet.
+    if (tableName.startsWith(LegacyWatermarkMerger.BROADCAST_TABLE_PREFIX)) {
+      return Optional.empty(); // Nothing reads it.
     }
     if (tableName.equals(SourceTable.TABLE_NAME)) {
       return Optional.of(

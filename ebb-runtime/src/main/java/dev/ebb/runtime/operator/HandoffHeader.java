@@ -56,11 +56,6 @@ public final class HandoffHeader {
     return (header & DEAD_LETTER_FLAG) != 0;
   }
 
-  /** Precedes a watermark of an earlier release. */
-  static int ofWatermark(int linkIndex) {
-    return 2 * linkIndex + 1;
-  }
-
   public static long getLinkIndex(long header) {
     return (header & ~FLAGS) >>> 1;
   }

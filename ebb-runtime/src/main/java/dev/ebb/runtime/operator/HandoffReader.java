@@ -5,7 +5,6 @@ import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Schema;
-import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.cluster.metadata.Layout;
 import dev.ebb.runtime.eventtime.SendTime;
 import dev.ebb.runtime.graph.Edge;
@@ -206,15 +205,12 @@ final class HandoffReader implements CallSite {
                 ? codec.decode(decoder)
                 : earlierRecords.decode(senderVersion, decoder));
     if (keySelector != null) {
-      if (senderVersion != version && !chain.follows(ReplayRules.NO_REROUTING)) {
+      if (senderVersion != version) {
         rerouteRecord(record, senderVersion);
         return;
       }
       key = Objects.requireNonNull(keySelector.apply(record));
       chain.reportKey(edge, key);
-      if (senderVersion != version) {
-        requireOwnKey(key);
-      }
     }
     target
         .getInputs()
@@ -237,15 +233,6 @@ final class HandoffReader implements CallSite {
       target
           .getInputs()
           .add(CopyLoad.EndOfRows.CODEC.decode(handoff), BatchKeys.NO_KEY, endPosition, edge);
-    }
-  }
-
-  /**
-   * Only earlier releases sent watermarks as handoffs. Outside their replay, senders report anew.
-   */
-  void readWatermark(Decoder handoff) {
-    if (target.watermark instanceof ReplayedStageWatermark replayed) {
-      replayed.offerHandoff(edge, handoff);
     }
   }
 
@@ -298,16 +285,5 @@ final class HandoffReader implements CallSite {
       }
     }
     return null;
-  }
-
-  private void requireOwnKey(Object key) {
-    if (!chain.ownsKey(Objects.requireNonNull(keyType), key)) {
-      throw new IllegalStateException(
-          "version "
-              + version
-              + " selects the key "
-              + chain.formatKey(key)
-              + ", which differs from the sender's");
-    }
   }
 }

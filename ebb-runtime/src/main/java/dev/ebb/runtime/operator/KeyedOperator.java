@@ -3,7 +3,6 @@ package dev.ebb.runtime.operator;
 import dev.ebb.api.KeyedContext;
 import dev.ebb.api.KeyedProcessFunction;
 import dev.ebb.api.Stage;
-import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.api.state.BlobState;
 import dev.ebb.api.state.ListState;
 import dev.ebb.api.state.MapState;
@@ -150,11 +149,6 @@ sealed class KeyedOperator extends Operator
   }
 
   @Override
-  void onRevisionChanged() {
-    state.clearHandles();
-  }
-
-  @Override
   void prepareBatch(RecordBatch batch) {
     try {
       timers.prefetchAdditions(batch.size(), batch::getKeyIndex);
@@ -287,9 +281,7 @@ sealed class KeyedOperator extends Operator
   @Override
   public void setTimer(long timeMs) {
     storeTimerOrigin(timeMs, /* isProcessingTime= */ false);
-    if (chain.follows(ReplayRules.ONE_TIMER_PER_ADVANCE)) {
-      timers.add(timeMs, getPassedTimeMs(timeMs));
-    } else if (mustDeferTimer(timeMs)) {
+    if (mustDeferTimer(timeMs)) {
       timers.addDeferred(timeMs, getReachedTimeMs());
     } else {
       timers.add(timeMs);
@@ -366,15 +358,6 @@ sealed class KeyedOperator extends Operator
   /** Returns whether the overdue timers that timers set wait for the next block. */
   boolean mustDeferSuccessors() {
     return hasReachedCallLimit();
-  }
-
-  /**
-   * Returns the time after which a timer is due under {@link ReplayRules#ONE_TIMER_PER_ADVANCE}.
-   */
-  long getPassedTimeMs(long timeMs) {
-    return timeMs > chain.timerClockMs && !hasReachedCallLimit()
-        ? chain.timerClockMs
-        : chain.timeMs;
   }
 
   private boolean hasReachedCallLimit() {

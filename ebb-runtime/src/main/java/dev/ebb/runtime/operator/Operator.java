@@ -6,7 +6,6 @@ import dev.ebb.api.Message;
 import dev.ebb.api.OutputTag;
 import dev.ebb.api.Stage;
 import dev.ebb.api.codec.Bytes;
-import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.cluster.control.Counters;
 import dev.ebb.runtime.graph.Edge;
 import dev.ebb.runtime.keyed.BatchKeys;
@@ -87,9 +86,6 @@ abstract class Operator implements Context<Object>, CallSite {
 
   /** Reads what the stage must know before a new executor makes any call. */
   void loadState() {}
-
-  /** Precedes a block that another revision has first run than the previous block. */
-  void onRevisionChanged() {}
 
   /** Returns true if it has stored the record at {@code index} for a later call. */
   boolean tryHoldRecord(RecordBatch batch, int index) {
@@ -306,9 +302,7 @@ abstract class Operator implements Context<Object>, CallSite {
 
   /** Returns whether what the current call leaves for a later one needs the call's origin. */
   final boolean storesOrigins() {
-    return emitsOrigins
-        && !chain.isSpeculative
-        && !chain.follows(ReplayRules.HANDOFFS_WITHOUT_ORIGIN);
+    return emitsOrigins && !chain.isSpeculative;
   }
 
   /** Returns the origin of the next timer or merged input. One call's outputs count up from 0. */

@@ -4,7 +4,6 @@ import dev.ebb.api.KeyType;
 import dev.ebb.api.Message;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Decoder;
-import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.cluster.metadata.Layout;
 import dev.ebb.runtime.graph.Edge;
 import dev.ebb.runtime.graph.StageHistories;
@@ -62,13 +61,12 @@ final class OrphanedRecords {
   void addHandoff(int linkIndex, Bytes encoded, int senderVersion) {
     Layout layout = chain.topology.layout();
     Layout.Link link = layout.links().get(linkIndex);
-    if (!chain.follows(ReplayRules.ORPHANED_TABLE_ROWS)
-        && TableCopy.carriesKeptRows(layout, link)) {
+    if (TableCopy.carriesKeptRows(layout, link)) {
       return;
     }
     var message = new Message(null, encoded);
     // A row belongs to a copy that no later version uses.
-    if (chain.follows(ReplayRules.UNREPLAYABLE_ORPHANS) || carriesRows(layout, link)) {
+    if (carriesRows(layout, link)) {
       chain.deadLetters.addOrphanedRecord(link.name(), message, null);
     } else {
       addMessage(

@@ -5,7 +5,6 @@ import dev.ebb.api.codec.DryRun;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.api.codec.Schema;
 import dev.ebb.api.codec.SinkEncoding;
-import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.runtime.keyed.BatchKeys;
 import dev.ebb.runtime.packing.BatchPacker;
 import dev.ebb.runtime.packing.compat.EarlierBatches;
@@ -77,7 +76,7 @@ final class OutputPort {
 
   void beginBlock() {
     boolean needsEmitCheck = routers.stream().anyMatch(Partitioner::needsEmitCheck);
-    emitCheck = needsEmitCheck && !chain.follows(ReplayRules.UNCHECKED_EMITS) ? getDryRun() : null;
+    emitCheck = needsEmitCheck ? getDryRun() : null;
   }
 
   /** Returns the number of records that the call has added. */
@@ -241,12 +240,7 @@ final class OutputPort {
   }
 
   private long measureContent(Object record) {
-    if (!chain.follows(ReplayRules.ENCODED_SIZE_SAMPLES)) {
-      return getDryRun().measureValue(record);
-    }
-    Encoder encoded = chain.beginRecord();
-    routers.getFirst().getCodec().encode(record, encoded);
-    return encoded.getSize();
+    return getDryRun().measureValue(record);
   }
 
   private DryRun getDryRun() {

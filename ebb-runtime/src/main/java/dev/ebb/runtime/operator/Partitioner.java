@@ -7,7 +7,6 @@ import dev.ebb.api.codec.Encoder;
 import dev.ebb.api.codec.SelfDescribingCodec;
 import dev.ebb.api.codec.SinkEncoding;
 import dev.ebb.api.codec.UnorderedContainer;
-import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.runtime.graph.Edge;
 import dev.ebb.runtime.keyed.KeyCodecs;
 import java.util.Objects;
@@ -33,7 +32,6 @@ final class Partitioner implements CallSite {
   private final Codec<Object> codec;
   private final boolean mayUseFormat;
   private final boolean needsEmitCheck;
-  private final boolean neededEmitCheckInV4;
   private final boolean carriesOrigins;
   private final int header;
   private final int targetChain;
@@ -57,9 +55,7 @@ final class Partitioner implements CallSite {
     mayUseFormat =
         KeyCodecs.mayUseFormat(codec)
             || (keyType != null && keySelector == null && KeyCodecs.mayUseFormat(keyType.codec()));
-    needsEmitCheck = EmitCheck.isRequired(chain.topology.graph(), edge, /* coversStores= */ true);
-    neededEmitCheckInV4 =
-        EmitCheck.isRequired(chain.topology.graph(), edge, /* coversStores= */ false);
+    needsEmitCheck = EmitCheck.isRequired(chain.topology.graph(), edge);
     carriesOrigins = chain.originPaths.carriesOrigins(edge);
     header = HandoffHeader.ofRecord(chain.topology.getLinkIndex(edge));
     targetChain = chain.topology.graph().getChainIndex(edge.target());
@@ -81,9 +77,7 @@ final class Partitioner implements CallSite {
 
   /** See {@link EmitCheck}. */
   boolean needsEmitCheck() {
-    return chain.follows(ReplayRules.UNCHECKED_STORED_INPUTS)
-        ? neededEmitCheckInV4
-        : needsEmitCheck;
+    return needsEmitCheck;
   }
 
   /** Returns whether the edge starts in this task's chain, and does not only end there. */
@@ -127,7 +121,7 @@ final class Partitioner implements CallSite {
     chain.guard.enterSite(this);
     currentBatch = batch;
     if (keyLoop == null
-        || sendsOrigins()
+        || carriesOrigins
         || legacyKeyCheck != null
         || chain.keyObserver != null
         || chain.guard.hasSkips()) {
@@ -269,21 +263,20 @@ final class Partitioner implements CallSite {
       @Nullable RecordOrigin origin,
       int firstShard,
       int endShard) {
-    boolean mayNormalize = mayUseFormat && !chain.follows(ReplayRules.HASH_ORDER_CHECKSUMS);
-    long hashTableCount = mayNormalize ? UnorderedContainer.HASHED.getWriteCount() : 0;
+    long hashTableCount = mayUseFormat ? UnorderedContainer.HASHED.getWriteCount() : 0;
     Encoder handoff = chain.beginRecord();
     encodeHandoff(sentKey, record, handoff);
     Encoder checkedForm =
-        mayNormalize && UnorderedContainer.HASHED.getWriteCount() != hashTableCount
+        mayUseFormat && UnorderedContainer.HASHED.getWriteCount() != hashTableCount
             ? encodeNormalizedHandoff(sentKey, record)
             : handoff;
-    if (sendsOrigins()) {
+    if (carriesOrigins) {
       checkedForm =
           appendOrigin(handoff, origin == null ? createOrigin(checkedForm) : origin, checkedForm);
     }
     for (int shard = firstShard; shard < endShard; shard++) {
       chain.sendHandoff(targetChain, shard, checksum, checkedForm);
-      if (mayNormalize) {
+      if (mayUseFormat) {
         // An order may change a key's text or a record's size, and thus the slice that has it.
         checksum.update(shard);
         checksum.update(shard >>> Byte.SIZE);
@@ -294,10 +287,6 @@ final class Partitioner implements CallSite {
         chain.output.storeFullChunks();
       }
     }
-  }
-
-  private boolean sendsOrigins() {
-    return carriesOrigins && !chain.follows(ReplayRules.HANDOFFS_WITHOUT_ORIGIN);
   }
 
   /** A resharding can shift the numbers of a block's calls, so the record's content counts too. */
@@ -329,7 +318,7 @@ final class Partitioner implements CallSite {
   }
 
   private void encodeHandoff(@Nullable Object sentKey, Object record, Encoder handoff) {
-    int fullHeader = sendsOrigins() ? HandoffHeader.addOrigin(header) : header;
+    int fullHeader = carriesOrigins ? HandoffHeader.addOrigin(header) : header;
     if (carriesSendTimes) {
       handoff.writeVarLong(HandoffHeader.addSendTime(fullHeader));
       chain.sendTimes.getTime().encode(handoff);

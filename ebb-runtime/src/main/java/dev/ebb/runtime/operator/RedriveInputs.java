@@ -1,7 +1,6 @@
 package dev.ebb.runtime.operator;
 
 import dev.ebb.api.Stage;
-import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.cluster.metadata.Layout;
 import dev.ebb.runtime.graph.Edge;
 import dev.ebb.runtime.graph.StageGraph;
@@ -35,7 +34,7 @@ final class RedriveInputs {
 
   /** Returns the stage before {@code edge}'s keyBy, and all stages that read its output. */
   @Nullable List<String> listExcludedStages(Edge edge) {
-    if (edge.input().keySelector() == null || chain.follows(ReplayRules.REPLAY_TARGET_BY_NAME)) {
+    if (edge.input().keySelector() == null) {
       return null;
     }
     Stream<Stage> readers = streamOutputEdges(edge.upstream()).map(Edge::target);
@@ -56,9 +55,7 @@ final class RedriveInputs {
       return sameNamed;
     }
     // All inputs of a stage have one type, so they differ only in the key that they select.
-    if (header.key() != null
-        || inputs.getFirst().getKeyType() == null
-        || chain.follows(ReplayRules.REPLAY_TARGET_BY_NAME)) {
+    if (header.key() != null || inputs.getFirst().getKeyType() == null) {
       return List.of(inputs.getFirst());
     }
     Stage failed = inputs.getFirst().target();
@@ -79,7 +76,7 @@ final class RedriveInputs {
   private List<Edge> listInputs(RedriveHeader header) {
     List<Edge> inputs =
         edges.stream().filter(edge -> edge.target().name().equals(header.stage())).toList();
-    if (inputs.isEmpty() || chain.follows(ReplayRules.REPLAY_TARGET_BY_NAME)) {
+    if (inputs.isEmpty()) {
       return inputs;
     }
     boolean isTopic =

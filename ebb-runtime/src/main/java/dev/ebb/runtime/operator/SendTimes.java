@@ -3,7 +3,6 @@ package dev.ebb.runtime.operator;
 import dev.ebb.api.Message;
 import dev.ebb.api.Stage;
 import dev.ebb.api.codec.Codec;
-import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.cluster.io.VersionedCodec;
 import dev.ebb.runtime.eventtime.BatchSender;
 import dev.ebb.runtime.eventtime.IngressStall;
@@ -54,9 +53,9 @@ final class SendTimes {
     maxPeriodMs = periodsMs.getCount() == 0 ? 0 : periodsMs.getMax();
   }
 
-  /** Returns whether the current block tracks send times. */
+  /** Returns whether a stage of the pipeline compares send times. */
   boolean isActive() {
-    return minPeriodMs > 0 && !chain.follows(ReplayRules.DEDUPLICATION_BY_TASK_TIME);
+    return minPeriodMs > 0;
   }
 
   boolean isReadBy(Stage stage) {

@@ -2,7 +2,6 @@ package dev.ebb.runtime.operator;
 
 import dev.ebb.api.Message;
 import dev.ebb.api.OutputTag;
-import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.runtime.keyed.BatchKeys;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -139,16 +138,12 @@ final class StageOutputs {
   /** Also schedules the next estimate. */
   private boolean isLarge() {
     nextEstimateCount = unroutedCount + RECORDS_PER_ESTIMATE;
-    if (chain.follows(ReplayRules.UNBOUNDED_OUTPUT)) {
-      return false;
-    }
     long byteCount = 0;
     for (int index = 0; index < ports.size(); index++) {
       byteCount += ports.get(index).estimateBatchBytes();
     }
     double maxBytes = MAX_UNROUTED_SHARE * chain.output.getMaxBlockBytes();
-    if (byteCount * (unroutedCount + SMALL_RECORD_MARGIN) < maxBytes * unroutedCount
-        && !chain.follows(ReplayRules.ENCODED_SIZE_SAMPLES)) {
+    if (byteCount * (unroutedCount + SMALL_RECORD_MARGIN) < maxBytes * unroutedCount) {
       nextEstimateCount =
           (unroutedCount / SMALL_RECORDS_PER_ESTIMATE + 1) * SMALL_RECORDS_PER_ESTIMATE;
     }

@@ -21,17 +21,17 @@ import org.jspecify.annotations.Nullable;
  * The watermark of a stage that uses event time or is a join, or that lies on a path to one. Other
  * stages have none.
  */
-sealed class StageWatermark permits ReplayedStageWatermark {
+final class StageWatermark {
   static final String CONFIRMED_TABLE_PREFIX = "has-confirmation/";
 
   /** A stopped source confirms nothing, and must not keep a deduplication's ids for good. */
   private static final long MAX_ID_RETENTION_DELAY_MS = 300_000;
 
-  final ChainContext chain;
   final Operator operator;
-  final List<Edge> outgoingEdges;
   final WatermarkSource source;
-  Watermark current = Watermark.INITIAL;
+  private final ChainContext chain;
+  private final List<Edge> outgoingEdges;
+  private Watermark current = Watermark.INITIAL;
 
   /** For each of {@link #outgoingEdges}, its link, or -1 if it stays within the task. */
   private final int[] linkIndexes;
@@ -60,7 +60,7 @@ sealed class StageWatermark permits ReplayedStageWatermark {
     this.operator = operator;
     this.outgoingEdges = outgoingEdges;
     linkIndexes = outgoingEdges.stream().mapToInt(chain.topology::getLinkIndex).toArray();
-    windowLag = WindowLag.createFunction(operator.stage, chain.topology.graph(), chain.revision);
+    windowLag = WindowLag.createFunction(operator.stage, chain.topology.graph());
     hasConfirmation =
         chain.sendTimes.isReadBy(operator.stage)
             ? new TaskValue<>(
@@ -73,12 +73,12 @@ sealed class StageWatermark permits ReplayedStageWatermark {
             : List.of();
   }
 
-  final long getTimeMs() {
+  long getTimeMs() {
     return current.timeMs();
   }
 
   /** Returns the time through which the stage's entries may expire. */
-  final long getExpiryTimeMs() {
+  long getExpiryTimeMs() {
     if (hasConfirmation == null) {
       return current.confirmedTimeMs();
     }
@@ -116,7 +116,7 @@ sealed class StageWatermark permits ReplayedStageWatermark {
   }
 
   /** Returns the watermark for the stage's readers, if the stage holds nothing back. */
-  final Watermark createReport() {
+  Watermark createReport() {
     return source.createReport(current);
   }
 
@@ -162,7 +162,7 @@ sealed class StageWatermark permits ReplayedStageWatermark {
   }
 
   /** Returns a watermark that no later output of the stage precedes. */
-  final Watermark limitToOutputs(Watermark reported) {
+  private Watermark limitToOutputs(Watermark reported) {
     long postponedTimeMs = operator.getPostponedTimeMs();
     Watermark fired =
         postponedTimeMs == Long.MAX_VALUE

@@ -6,7 +6,6 @@ import dev.ebb.api.TableUpdate;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Encoder;
-import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.cluster.control.RowRequest;
 import dev.ebb.runtime.graph.Edge;
 import dev.ebb.runtime.graph.StageHistories;
@@ -132,15 +131,11 @@ final class TableOperator extends Operator {
 
   private void sendEndOfRows(Load load) {
     int linkIndex = chain.topology.getLinkIndex(load.edge);
-    if (chain.follows(ReplayRules.UNREPEATED_TABLE_LOADS)) {
-      sendHandoff(load.edge, HandoffHeader.ofRecord(linkIndex), _ -> {});
-    } else {
-      var end = new CopyLoad.EndOfRows(chain.task.shard(), load.requestTimeMs.get());
-      sendHandoff(
-          load.edge,
-          HandoffHeader.ofEndOfRows(linkIndex),
-          handoff -> CopyLoad.EndOfRows.CODEC.encode(end, handoff));
-    }
+    var end = new CopyLoad.EndOfRows(chain.task.shard(), load.requestTimeMs.get());
+    sendHandoff(
+        load.edge,
+        HandoffHeader.ofEndOfRows(linkIndex),
+        handoff -> CopyLoad.EndOfRows.CODEC.encode(end, handoff));
   }
 
   private void sendRow(Edge edge, TableReplica.Slot slot) {

@@ -1,7 +1,6 @@
 package dev.ebb.runtime.operator;
 
 import dev.ebb.api.Stage;
-import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.runtime.graph.Edge;
 import dev.ebb.runtime.graph.EventTimePaths;
 import dev.ebb.runtime.graph.StageGraph;
@@ -56,8 +55,7 @@ final class WatermarkInputs {
     graph = chain.topology.graph();
     siblingStages = WatermarkPaths.findStagesAfterHandoff(graph);
     EventTimePaths paths = graph.getEventTimePaths();
-    List<List<Edge>> followedEdges =
-        chain.follows(ReplayRules.SKIPPED_IDLE_STAGES) ? List.of() : paths.getFollowedEdges(stage);
+    List<List<Edge>> followedEdges = paths.getFollowedEdges(stage);
     var origins = new ArrayList<>(paths.getOrigins(stage));
     minHoldMs =
         origins.stream().mapToLong(each -> findLimits(List.of(each)).holdMs()).min().orElse(0);
@@ -100,9 +98,7 @@ final class WatermarkInputs {
   }
 
   private boolean isDelayed(Edge edge) {
-    return graph.carriesEventTime(edge)
-        && graph.getEventTimePaths().isDelayed(edge.upstream())
-        && !chain.follows(ReplayRules.SKIPPED_IDLE_STAGES);
+    return graph.carriesEventTime(edge) && graph.getEventTimePaths().isDelayed(edge.upstream());
   }
 
   private List<Link> createLinks(List<Edge> edges) {
@@ -121,9 +117,6 @@ final class WatermarkInputs {
   }
 
   private Limits findLimits(Collection<Integer> origins) {
-    return Limits.of(
-        chain.follows(ReplayRules.PIPELINE_WIDE_HOLDS)
-            ? graph.getStages()
-            : origins.stream().map(graph.getStages()::get).toList());
+    return Limits.of(origins.stream().map(graph.getStages()::get).toList());
   }
 }

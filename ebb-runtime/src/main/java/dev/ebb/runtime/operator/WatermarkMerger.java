@@ -92,9 +92,7 @@ final class WatermarkMerger implements WatermarkSource {
     delaysOutputs = stage.delaysOutputs();
     edges = new WatermarkInputs(chain, stage);
     earlyFiring =
-        edges.followedGroups.isEmpty()
-            ? null
-            : new EarlyFiringCheck(stage, chain.topology.graph(), chain.revision);
+        edges.followedGroups.isEmpty() ? null : new EarlyFiringCheck(stage, chain.topology.graph());
     progress =
         new TaskValue<>(
             chain.state,

@@ -6,7 +6,6 @@ import dev.ebb.api.codec.Schema.MapOf;
 import dev.ebb.api.codec.Schema.NullableOf;
 import dev.ebb.api.codec.Schema.RecordOf;
 import dev.ebb.api.codec.Schema.UnionOf;
-import dev.ebb.api.compat.ReplayRules;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiPredicate;
@@ -20,9 +19,7 @@ record Branches(Schema schema, ResolvedSchema root) {
   static final Schema NULL = new RecordOf("", List.of());
 
   static boolean isAnonymousUnion(Schema schema) {
-    return schema instanceof UnionOf union
-        && union.typeName().isEmpty()
-        && !ReplayRules.UNMATCHED_BRANCHES.isActive();
+    return schema instanceof UnionOf union && union.typeName().isEmpty();
   }
 
   List<Schema> listTypes() {

@@ -19,7 +19,6 @@ import dev.ebb.api.codec.Schema.RecordOf;
 import dev.ebb.api.codec.Schema.Reference;
 import dev.ebb.api.codec.Schema.Scalar;
 import dev.ebb.api.codec.Schema.UnionOf;
-import dev.ebb.api.compat.ReplayRules;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -61,9 +60,7 @@ final class DatumWriter {
       }
       case ListOf(Schema element) -> writeElements(element, datum.getParts());
       case MapOf map -> {
-        boolean sharesKeys =
-            MapHeader.hasObjects(map.key()) && !ReplayRules.MISCOUNTED_MAP_KEYS.isActive();
-        MapHeader.writeHeader(datum.getParts().size(), sharesKeys, output);
+        MapHeader.writeHeader(datum.getParts().size(), MapHeader.hasObjects(map.key()), output);
         writeEntries(map, datum.getParts());
       }
       case ObjectOf object -> writeInstance(object, (Datum.Instance) datum);

@@ -16,7 +16,6 @@ import dev.ebb.api.codec.Schema.RecordOf;
 import dev.ebb.api.codec.Schema.Reference;
 import dev.ebb.api.codec.Schema.Scalar;
 import dev.ebb.api.codec.Schema.UnionOf;
-import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.runtime.schema.Change.Severity;
 import dev.ebb.runtime.schema.compat.DocumentReset;
 import java.util.ArrayList;
@@ -65,8 +64,6 @@ final class SchemaComparator {
   private final List<Schema> laterRoots;
 
   private int removedFieldCount;
-
-  private final boolean adaptsTypes = !ReplayRules.FIXED_FIELD_TYPES.isActive();
 
   /** By the pair of schemas. A recursive type finds its own converter here. */
   private final Map<List<Schema>, AtomicReference<Converter>> namedConverters = new HashMap<>();
@@ -149,7 +146,7 @@ final class SchemaComparator {
       case ObjectOf from when expected instanceof ObjectOf to -> compareObjects(from, to, location);
       case Document from when expected instanceof Document to -> compareDocuments(from, to);
       default -> {
-        Converter adapter = adaptsTypes ? adaptType(written, expected, location) : null;
+        Converter adapter = adaptType(written, expected, location);
         yield adapter != null
             ? adapter
             : addTypeChange(Severity.INCOMPATIBLE, written, expected, location);
@@ -245,8 +242,7 @@ final class SchemaComparator {
 
   /** An {@code Optional} has the schema of its nullable content, and may itself be null. */
   private boolean becomesOptional(Schema writtenValue, Schema expectedValue) {
-    return !ReplayRules.NULL_AS_NULL_OPTIONAL.isActive()
-        && !(writtenRoot.resolvePart(writtenValue) instanceof NullableOf)
+    return !(writtenRoot.resolvePart(writtenValue) instanceof NullableOf)
         && expectedRoot.resolvePart(expectedValue) instanceof NullableOf;
   }
 
@@ -265,7 +261,7 @@ final class SchemaComparator {
         IntStream.range(0, union.variants().size())
             .filter(tag -> condition.test(union.variants().get(tag).schema()))
             .toArray();
-    if (tags.length > 1 && !ReplayRules.AMBIGUOUS_SUBTYPES.isActive()) {
+    if (tags.length > 1) {
       tags =
           Arrays.stream(tags)
               .filter(tag -> hasSameName(type, union.variants().get(tag).schema()))
@@ -288,15 +284,13 @@ final class SchemaComparator {
   private boolean canReadRecord(RecordOf written, RecordOf expected) {
     int smallerCount = Math.min(written.fields().size(), expected.fields().size());
     return isSameRecord(written, expected)
-        || (adaptsTypes && smallerCount > 0 && countMatches(written, expected) == smallerCount);
+        || (smallerCount > 0 && countMatches(written, expected) == smallerCount);
   }
 
   private boolean isSameRecord(RecordOf written, RecordOf expected) {
     return hasSameName(written, expected)
-        || (adaptsTypes
-            ? countMatches(written, expected)
-                == Math.max(written.fields().size(), expected.fields().size())
-            : listNames(written.fields()).equals(listNames(expected.fields())));
+        || countMatches(written, expected)
+            == Math.max(written.fields().size(), expected.fields().size());
   }
 
   private long countMatches(RecordOf written, RecordOf expected) {
@@ -330,15 +324,8 @@ final class SchemaComparator {
       Member field = written.fields().get(from);
       int to = indexes[from];
       if (to < 0) {
-        addedFields.stream()
-            .filter(
-                added ->
-                    adaptsTypes
-                        || Schemas.describeType(added.schema())
-                            .equals(Schemas.describeType(field.schema())))
-            .forEach(
-                added ->
-                    recordRenames.add(prefix + field.name() + " is replaced by " + added.name()));
+        addedFields.forEach(
+            added -> recordRenames.add(prefix + field.name() + " is replaced by " + added.name()));
       }
       if (to < 0 || discardedFields.contains(new Field(written, field.name()))) {
         addChange(Severity.COMPATIBLE, prefix + field.name() + " is removed");
@@ -409,9 +396,7 @@ final class SchemaComparator {
   private Converter compareUnions(UnionOf written, UnionOf expected) {
     int[] tags =
         MemberMatcher.addAliasMatches(
-            ReplayRules.VARIANTS_BY_SIMPLE_NAME.isActive()
-                ? MemberMatcher.matchNames(written.variants(), expected.variants())
-                : VariantMatcher.matchVariants(written, expected),
+            VariantMatcher.matchVariants(written, expected),
             written.variants(),
             expected.variants(),
             List.of());
@@ -462,10 +447,9 @@ final class SchemaComparator {
     Converter key = compareSchemas(written.key(), expected.key(), location);
     // Distinct keys could become equal, but not through a loss, which makes their values
     // unreadable.
-    boolean allowsLoss = !ReplayRules.FIXED_KEY_SCHEMAS.isActive();
     return changes.stream()
             .skip(previousChangeCount)
-            .anyMatch(change -> !allowsLoss || change.severity() != Severity.LOSSY)
+            .anyMatch(change -> change.severity() != Severity.LOSSY)
         ? addFailure(
             Severity.INCOMPATIBLE, location.description + " has a map whose key type changes")
         : Converter.ofMap(key, compareSchemas(written.value(), expected.value(), location));
@@ -580,9 +564,5 @@ final class SchemaComparator {
 
   private void addChange(Severity severity, String description) {
     changes.add(new Change(severity, description));
-  }
-
-  private static List<String> listNames(List<Member> members) {
-    return members.stream().map(Member::name).toList();
   }
 }

@@ -7,11 +7,9 @@ import dev.ebb.api.codec.Schema;
 import dev.ebb.api.codec.Schema.Member;
 import dev.ebb.api.codec.Schema.RecordOf;
 import dev.ebb.api.codec.StaleFields;
-import dev.ebb.api.compat.ReplayRules;
-import dev.ebb.api.compat.Revision;
+import dev.ebb.api.compat.LegacyForm;
 import dev.ebb.cluster.metadata.SchemaHistory;
 import dev.ebb.runtime.schema.SchemaComparator.Field;
-import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -19,6 +17,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -56,19 +55,14 @@ public final class SchemaConversion {
       List<Schema> projections,
       StaleFields staleFields,
       Codec<T> codec) {
-    var readers = new EnumMap<Revision, Function<Decoder, T>>(Revision.class);
-    Function<Revision, Function<Decoder, T>> readerFactory =
-        revision ->
-            createReaderForCurrentRevision(
-                written,
-                ReplayRules.DIRECT_CONVERSION.isActiveIn(revision) ? List.of() : laterSchemas,
-                projections,
-                staleFields,
-                codec);
-    return input -> readers.computeIfAbsent(Revision.getCurrent(), readerFactory).apply(input);
+    // The codec's schema depends on the form, which the caller binds only while it reads.
+    Supplier<Function<Decoder, T>> reader =
+        LegacyForm.cachePerForm(
+            () -> compileReader(written, laterSchemas, projections, staleFields, codec));
+    return input -> reader.get().apply(input);
   }
 
-  private static <T> Function<Decoder, T> createReaderForCurrentRevision(
+  private static <T> Function<Decoder, T> compileReader(
       Schema written,
       List<Schema> laterSchemas,
       List<Schema> projections,

@@ -5,7 +5,6 @@ import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Schema;
 import dev.ebb.api.codec.StaleFields;
 import dev.ebb.api.compat.LegacyForm;
-import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.cluster.metadata.Layout;
 import dev.ebb.cluster.metadata.SchemaHistory;
 import java.util.HashMap;
@@ -148,10 +147,7 @@ public final class StateSchemas {
     if (stored.equals(schema)) {
       return;
     }
-    List<Change> changes =
-        ReplayRules.FIXED_KEY_SCHEMAS.isActive()
-            ? new SchemaConversion(stored, schema).getChanges()
-            : KeySchemas.listEncodingChanges(stored, schema);
+    List<Change> changes = KeySchemas.listEncodingChanges(stored, schema);
     if (!changes.isEmpty()) {
       throw new IllegalStateException(
           "the key of " + stateName + " cannot change, but " + changes.getFirst().description());

@@ -2,7 +2,6 @@ package dev.ebb.runtime.watermark;
 
 import dev.ebb.api.Stage;
 import dev.ebb.api.Windows;
-import dev.ebb.api.compat.Revision;
 import dev.ebb.runtime.graph.Edge;
 import dev.ebb.runtime.graph.EventTimePaths;
 import dev.ebb.runtime.graph.StageGraph;
@@ -41,12 +40,12 @@ public final class EarlyFiringCheck {
   private final StageGraph graph;
   private final LongUnaryOperator[] lagsByStage;
 
-  public EarlyFiringCheck(Stage follower, StageGraph graph, Revision revision) {
+  public EarlyFiringCheck(Stage follower, StageGraph graph) {
     this.follower = follower;
     this.graph = graph;
     lagsByStage =
         graph.getStages().stream()
-            .map(stage -> WindowLag.createFunction(stage, graph, revision))
+            .map(stage -> WindowLag.createFunction(stage, graph))
             .toArray(LongUnaryOperator[]::new);
   }
 

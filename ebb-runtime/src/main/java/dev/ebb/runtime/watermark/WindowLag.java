@@ -2,12 +2,9 @@ package dev.ebb.runtime.watermark;
 
 import dev.ebb.api.Stage;
 import dev.ebb.api.Windows;
-import dev.ebb.api.compat.ReplayRules;
-import dev.ebb.api.compat.Revision;
 import dev.ebb.runtime.graph.Edge;
 import dev.ebb.runtime.graph.StageGraph;
 import java.math.BigInteger;
-import java.util.BitSet;
 import java.util.function.LongUnaryOperator;
 import java.util.function.ToLongFunction;
 
@@ -19,21 +16,8 @@ import java.util.function.ToLongFunction;
 public final class WindowLag {
   private WindowLag() {}
 
-  /** Returns the indexes of the stages whose watermark may trail, and of all stages after them. */
-  public static BitSet findTrailingStages(StageGraph graph) {
-    var indexes = new BitSet();
-    for (Edge edge : graph.getEdges()) {
-      Stage stage = edge.target();
-      if (indexes.get(edge.upstream().index())
-          || (stage.findWindows() != null && findNextSessionGapMs(stage, graph) > 0)) {
-        indexes.set(stage.index());
-      }
-    }
-    return indexes;
-  }
-
   /** Returns the function from the watermark of {@code stage} to the one that it passes on. */
-  public static LongUnaryOperator createFunction(Stage stage, StageGraph graph, Revision revision) {
+  public static LongUnaryOperator createFunction(Stage stage, StageGraph graph) {
     long delayMs = stage.getOutputDelayMs();
     if (delayMs > 0) {
       return timeMs -> Math.max(0, timeMs - delayMs);
@@ -42,10 +26,7 @@ public final class WindowLag {
     if (windows == null) {
       return LongUnaryOperator.identity();
     }
-    long spanMs =
-        ReplayRules.UNLAGGED_SLIDING_WINDOWS.isActiveIn(revision)
-            ? findNextSessionGapMs(stage, graph)
-            : findMaxSpanMs(stage, graph, next -> findOverlapMs(windows, next));
+    long spanMs = findMaxSpanMs(stage, graph, next -> findOverlapMs(windows, next));
     if (spanMs == 0) {
       return LongUnaryOperator.identity();
     }
@@ -74,10 +55,6 @@ public final class WindowLag {
             : 0;
       }
     };
-  }
-
-  private static long findNextSessionGapMs(Stage stage, StageGraph graph) {
-    return findMaxSpanMs(stage, graph, _ -> 0);
   }
 
   /**

@@ -5,11 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ebb.api.EventTimeSettings;
 import dev.ebb.api.Message;
-import dev.ebb.api.compat.ReplayRules;
-import dev.ebb.api.compat.Revision;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -32,17 +31,13 @@ class FastClocksTest {
     SOURCE_WITH_DEVICE_TIMESTAMPS
   }
 
-  @ParameterizedTest
-  @EnumSource(names = {"V4", "V5"})
-  void takesNoSendTimeFromASlowDeviceThatIsLastInItsBatch(Revision revision) {
+  @Test
+  void takesNoSendTimeFromASlowDeviceThatIsLastInItsBatch() {
     List<Message> batch =
         List.of(new Message(null, null, List.of(), 9000), new Message(null, null, List.of(), 5));
 
-    assertThat(
-            revision
-                .call(() -> BatchSender.Producer.of(1, /* isForwarded= */ false, batch))
-                .timestampMs())
-        .isEqualTo(ReplayRules.LAST_RECORD_TIMESTAMP.isActiveIn(revision) ? 5 : 9000);
+    assertThat(BatchSender.Producer.of(1, /* isForwarded= */ false, batch).timestampMs())
+        .isEqualTo(9000);
   }
 
   @ParameterizedTest
@@ -51,13 +46,6 @@ class FastClocksTest {
     for (long outageMs : new long[] {5000, LEAD_MS / 2, 2 * LEAD_MS}) {
       assertThat(countLateBatches(sender, outageMs)).as("outage of %d ms", outageMs).isZero();
     }
-  }
-
-  @ParameterizedTest
-  @EnumSource
-  void replaysEarlierBlocksThatPassedBacklog(Sender sender) {
-    assertThat(ReplayRules.FAST_CLOCKS_AT_TASK_TIME.isActiveIn(Revision.V4)).isTrue();
-    assertThat(Revision.V4.call(() -> countLateBatches(sender, LEAD_MS / 2))).isPositive();
   }
 
   private static int countLateBatches(Sender sender, long outageMs) {

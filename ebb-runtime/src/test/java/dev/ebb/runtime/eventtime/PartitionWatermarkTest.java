@@ -6,15 +6,12 @@ import static dev.ebb.runtime.eventtime.IngressStall.Kind.PAUSE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ebb.api.EventTimeSettings;
-import dev.ebb.api.compat.ReplayRules;
-import dev.ebb.api.compat.Revision;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -166,21 +163,18 @@ class PartitionWatermarkTest {
     assertHeldAt(partition.timeMs);
   }
 
-  @ParameterizedTest(name = "{0}, lag of {1} ms")
-  @CsvSource({"V5, 3600000", "V5, 900", "V5, 300", "V4, 3600000", "V4, 300"})
-  void waitsForFeedThatSendsRarelyWhenCurrentProducerStarts(Revision revision, long lagMs) {
-    boolean isPassed =
-        revision.call(
-            () -> {
-              for (int count = 0; count < 3; count++) {
-                partition.advanceTime(5000);
-                partition.sendBatch(2, partition.timeMs - lagMs);
-              }
-              sendCurrentRecords(5, 1);
-              return partition.getWatermark().timeMs() > partition.timeMs - lagMs;
-            });
+  @ParameterizedTest(name = "lag of {0} ms")
+  @ValueSource(longs = {3_600_000, 900, 300})
+  void waitsForFeedThatSendsRarelyWhenCurrentProducerStarts(long lagMs) {
+    for (int count = 0; count < 3; count++) {
+      partition.advanceTime(5000);
+      partition.sendBatch(2, partition.timeMs - lagMs);
+    }
+    sendCurrentRecords(5, 1);
 
-    assertThat(isPassed).isEqualTo(ReplayRules.BRIEF_FEED_HOLDS.isActiveIn(revision));
+    boolean isPassed = partition.getWatermark().timeMs() > partition.timeMs - lagMs;
+
+    assertThat(isPassed).isFalse();
   }
 
   @Test
@@ -216,23 +210,15 @@ class PartitionWatermarkTest {
     assertHeldAt(partition.timeMs);
   }
 
-  @ParameterizedTest
-  @EnumSource(names = {"V4", "V5"})
-  void waitsForBacklogThatPausesAfterCurrentRecord(Revision revision) {
+  @Test
+  void waitsForBacklogThatPausesAfterCurrentRecord() {
     long backlogMs = partition.timeMs - 60 * MINUTE_MS;
-    long watermarkMs =
-        revision.call(
-            () -> {
-              partition.sendBatch(1, backlogMs - MINUTE_MS);
-              partition.sendBatch(1, backlogMs, partition.timeMs);
-              partition.advanceTime(1000 * IDLE_TIMEOUT_SECONDS - 1);
-              return partition.getWatermark().timeMs();
-            });
-    assertThat(watermarkMs)
-        .isEqualTo(
-            ReplayRules.UNPAUSED_BACKLOGS.isActiveIn(revision)
-                ? TestPartition.START_MS
-                : backlogMs);
+    partition.sendBatch(1, backlogMs - MINUTE_MS);
+    partition.sendBatch(1, backlogMs, partition.timeMs);
+    partition.advanceTime(1000 * IDLE_TIMEOUT_SECONDS - 1);
+
+    long watermarkMs = partition.getWatermark().timeMs();
+    assertThat(watermarkMs).isEqualTo(backlogMs);
 
     partition.advanceTime(1);
     assertThat(partition.getWatermark().timeMs()).isEqualTo(TestPartition.START_MS);
@@ -248,17 +234,13 @@ class PartitionWatermarkTest {
     assertHeldAt(moveTimeMs);
   }
 
-  @ParameterizedTest
-  @EnumSource(names = {"V4", "V5"})
-  void passesForwardedProducerOnlyAfterTheDetectionTime(Revision revision) {
-    long lagMs =
-        revision.call(
-            () -> {
-              partition.repeatEachSecond(3, () -> partition.sendForwardedBatch(2));
-              sendCurrentRecords(2, 1);
-              return partition.timeMs - partition.getWatermark().timeMs();
-            });
-    assertThat(lagMs).isEqualTo(ReplayRules.UNAWAITED_FORWARDERS.isActiveIn(revision) ? 0 : 700);
+  @Test
+  void passesForwardedProducerOnlyAfterTheDetectionTime() {
+    partition.repeatEachSecond(3, () -> partition.sendForwardedBatch(2));
+    sendCurrentRecords(2, 1);
+
+    long lagMs = partition.timeMs - partition.getWatermark().timeMs();
+    assertThat(lagMs).isEqualTo(700);
 
     partition.advanceTime(lagMs);
     assertThat(partition.getWatermark().timeMs()).isEqualTo(partition.timeMs - lagMs);
@@ -280,41 +262,31 @@ class PartitionWatermarkTest {
     assertHeldAt(partition.timeMs);
   }
 
-  @ParameterizedTest
-  @EnumSource(names = {"V4", "V5"})
-  void endsWaitAfterMoveOnceActiveProducersHaveReturned(Revision revision) {
-    long lagMs =
-        revision.call(
-            () -> {
-              sendCurrentRecords(10, 1, 2);
-              partition.applyStall(PAUSE, List.of(), List.of(IngressStall.ACTIVE_PRODUCERS_ID));
-              sendCurrentRecords(2, 1, 2);
-              return partition.timeMs - partition.getWatermark().timeMs();
-            });
+  @Test
+  void endsWaitAfterMoveOnceActiveProducersHaveReturned() {
+    sendCurrentRecords(10, 1, 2);
+    partition.applyStall(PAUSE, List.of(), List.of(IngressStall.ACTIVE_PRODUCERS_ID));
+    sendCurrentRecords(2, 1, 2);
 
-    assertThat(lagMs).isEqualTo(ReplayRules.BRIEF_RECONNECT_WAITS.isActiveIn(revision) ? 2000 : 0);
+    long lagMs = partition.timeMs - partition.getWatermark().timeMs();
+
+    assertThat(lagMs).isZero();
   }
 
   @ParameterizedTest
-  @CsvSource({"V4, true", "V5, true", "V5, false"})
-  void waitsForNewProducerAsLongAsItsFirstBatchIsHeldBack(Revision revision, boolean isRefused) {
+  @ValueSource(booleans = {true, false})
+  void waitsForNewProducerAsLongAsItsFirstBatchIsHeldBack(boolean isRefused) {
     sendCurrentRecords(5, 1);
     long stallTimeMs = partition.timeMs;
     List<Long> ids = List.of(2L);
+    for (int second = 0; second < 100; second++) {
+      partition.applyStall(BACKPRESSURE, isRefused ? List.of() : ids, isRefused ? ids : List.of());
+      sendCurrentRecords(1, 1);
+    }
 
-    long watermarkMs =
-        revision.call(
-            () -> {
-              for (int second = 0; second < 100; second++) {
-                partition.applyStall(
-                    BACKPRESSURE, isRefused ? List.of() : ids, isRefused ? ids : List.of());
-                sendCurrentRecords(1, 1);
-              }
-              return partition.getWatermark().timeMs();
-            });
+    long watermarkMs = partition.getWatermark().timeMs();
 
-    assertThat(watermarkMs > stallTimeMs)
-        .isEqualTo(ReplayRules.FORGOTTEN_NEW_PRODUCERS.isActiveIn(revision));
+    assertThat(watermarkMs).isLessThanOrEqualTo(stallTimeMs);
     sendCurrentRecords(12, 1);
     assertHeldAt(partition.timeMs);
   }

@@ -7,13 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.RevisionCodec;
-import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.api.compat.Revision;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -56,23 +54,14 @@ class SendTimeTrackerTest {
     assertThat(getSendTimeMs()).isEqualTo(nowMs);
   }
 
-  @ParameterizedTest(name = "{0}, at {1}% of its rate")
-  @CsvSource({"V5, 102", "V5, 110", "V5, 120", "V4, 110"})
-  void followsBacklogOfProducerThatCatchesUpSlowly(Revision revision, int percent) {
-    boolean hasPassedBacklog =
-        revision.call(
-            () -> {
-              long startMs = blockProducer(20_000);
-              for (long sentMs = startMs; sentMs < nowMs; sentMs += percent) {
-                if (getSendTimeMs() > sentMs) {
-                  return true;
-                }
-                sendRecords(percent);
-              }
-              return false;
-            });
-
-    assertThat(hasPassedBacklog).isEqualTo(ReplayRules.ASSUMED_CATCH_UP_RATE.isActiveIn(revision));
+  @ParameterizedTest(name = "at {0}% of its rate")
+  @ValueSource(ints = {102, 110, 120})
+  void followsBacklogOfProducerThatCatchesUpSlowly(int percent) {
+    long startMs = blockProducer(20_000);
+    for (long sentMs = startMs; sentMs < nowMs; sentMs += percent) {
+      assertThat(getSendTimeMs()).isLessThanOrEqualTo(sentMs);
+      sendRecords(percent);
+    }
   }
 
   @Test

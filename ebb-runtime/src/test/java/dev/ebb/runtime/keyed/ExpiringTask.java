@@ -5,7 +5,6 @@ import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
-import dev.ebb.api.compat.Revision;
 import dev.ebb.state.DeadlineReader;
 import dev.ebb.state.offline.SynchronousTaskStore;
 import java.util.HashMap;
@@ -23,7 +22,7 @@ final class ExpiringTask {
   private BatchKeys keys;
   private StateExpiry expiry;
   private StageState stage;
-  private Revision revision = Revision.LATEST;
+  private boolean usesQueuedForms;
   private long timeMs = 1_800_000_000_000L;
 
   ExpiringTask() {
@@ -41,21 +40,18 @@ final class ExpiringTask {
     return count;
   }
 
-  void setRevision(Revision newRevision) {
-    if (newRevision != revision) {
-      revision = newRevision;
-      stage.clearHandles();
+  /** See {@link QueuedKeyForm}. A change restarts the task. */
+  void setQueuedForms(boolean isEnabled) {
+    if (isEnabled != usesQueuedForms) {
+      usesQueuedForms = isEnabled;
+      restart();
     }
   }
 
   void runCall(Consumer<StageState> call) {
     keys.clear();
     keys.select(keys.add("key"));
-    revision.call(
-        () -> {
-          call.accept(stage);
-          return true;
-        });
+    call.accept(stage);
     keys.commit();
     keys.clear();
   }
@@ -97,7 +93,8 @@ final class ExpiringTask {
 
   @SuppressWarnings("unchecked")
   private void openStage() {
-    keys = new BatchKeys(state, new CanonicalKeys(state, (Codec<Object>) (Codec<?>) Codecs.STRING));
+    KeyForm form = new CanonicalKeys(state, (Codec<Object>) (Codec<?>) Codecs.STRING);
+    keys = new BatchKeys(state, usesQueuedForms ? new QueuedKeyForm(form) : form);
     expiry = new StateExpiry(state, keys, () -> timeMs, () -> 0);
     expiry.reportTables();
     expiry.loadState();

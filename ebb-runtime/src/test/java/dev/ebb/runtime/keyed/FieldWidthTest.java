@@ -6,8 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatIndexOutOfBoundsExceptio
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Encoder;
-import dev.ebb.api.compat.ReplayRules;
-import dev.ebb.api.compat.Revision;
 import dev.ebb.api.state.BlobState;
 import dev.ebb.api.state.ListState;
 import dev.ebb.api.state.MapState;
@@ -87,17 +85,6 @@ class FieldWidthTest {
               keys.commit();
               assertThat(accessors).map(accessor -> accessor.reader.get()).containsOnly(value);
             });
-  }
-
-  @Test
-  void repeatsAliasedColumnsInReplay() {
-    getValue("earlier").set("earlier");
-    addTablesUpTo(Cells.MAX_COLUMN + 1 + taskState.getTable("column/stage/earlier").getNumber());
-    getValue("later").set("later");
-
-    assertThat(ReplayRules.ALIASED_COLUMNS.isActiveIn(Revision.V4)).isTrue();
-    assertThat(Revision.V4.call(getValue("later")::get)).isEqualTo("earlier");
-    assertThat(Revision.V3.call(getValue("later")::get)).isEqualTo("later");
   }
 
   @Test

@@ -8,7 +8,7 @@ import dev.ebb.api.KeyType;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
-import dev.ebb.api.compat.Revision;
+import dev.ebb.api.compat.FirstRelease;
 import dev.ebb.api.state.BlobState;
 import dev.ebb.api.state.ListState;
 import dev.ebb.api.state.MapState;
@@ -156,12 +156,9 @@ class LegacyKeysTest {
   }
 
   @Test
-  void usesOnlyExactKeysInOtherTasksAndInReplayOfSecondRelease() {
+  void usesOnlyExactKeysInOtherTasks() {
     runWithKey("key?", _ -> stage.getHandle(VALUE).set("a"));
     assertThat(readValue("key\ud800")).isEmpty();
-
-    upgradeTask();
-    assertThat(Revision.V2.call(() -> readValue("key\ud800"))).isEmpty();
   }
 
   @Test
@@ -216,7 +213,7 @@ class LegacyKeysTest {
       withExceptions = AssertionError.class)
   void findsStateOfFirstReleaseInCheckpointOfSecondRelease() {
     runInFirstRelease("key\ud800", _ -> stage.getHandle(VALUE).set("a"));
-    Revision.V2.call(() -> runWithKey("other", _ -> stage.getHandle(VALUE).set("b")));
+    runWithKey("other", _ -> stage.getHandle(VALUE).set("b"));
     states.failOver(64 << 20); // The second release does not call markLegacyKeys.
     openStage();
     assertThat(readValue("key\ud800")).isEqualTo("a");
@@ -259,7 +256,7 @@ class LegacyKeysTest {
   }
 
   private void runInFirstRelease(String key, Consumer<StageState> call) {
-    Revision.V1.call(() -> runWithKey(key, call));
+    FirstRelease.emulate(() -> runWithKey(key, call));
   }
 
   private boolean runWithKey(String key, Consumer<StageState> call) {

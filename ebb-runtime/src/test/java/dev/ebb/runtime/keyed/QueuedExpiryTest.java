@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
-import dev.ebb.api.compat.Revision;
 import dev.ebb.api.state.BlobState;
 import dev.ebb.api.state.ListState;
 import dev.ebb.api.state.MapState;
@@ -147,16 +146,6 @@ class QueuedExpiryTest {
   }
 
   @Test
-  void replaysListExpiryOfTheSecondRelease() {
-    runCall(0, stage -> stage.getHandle(LIST).add("old"));
-    runCall(0, stage -> stage.getHandle(LIST.withTtl(TTL)).add("new"));
-
-    Revision.V2.call(() -> advanceTime(TTL.toMillis()));
-
-    runCall(0, stage -> assertThat(stage.getHandle(LIST).getAll()).isEmpty());
-  }
-
-  @Test
   void newEntryDoesNotInheritTheDeadlineOfARemovedOne() {
     runCall(
         0,
@@ -228,7 +217,10 @@ class QueuedExpiryTest {
   private void openStage(TaskState newState) {
     state = newState;
     upgrade = openUpgrade();
-    keys = new BatchKeys(state, new CanonicalKeys(state, (Codec<Object>) (Codec<?>) Codecs.STRING));
+    keys =
+        new BatchKeys(
+            state,
+            new QueuedKeyForm(new CanonicalKeys(state, (Codec<Object>) (Codec<?>) Codecs.STRING)));
     expiry = new StateExpiry(state, keys, () -> timeMs, () -> 0);
     stage = new StageState(state, "stage", keys, expiry);
   }
@@ -254,7 +246,7 @@ class QueuedExpiryTest {
     states.runUntilAvailable(
         () -> {
           try {
-            results.add(Revision.V3.call(() -> call.apply(stage)));
+            results.add(call.apply(stage));
           } catch (StateUnavailableException e) {
             keys.rollback();
             throw e;

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codecs;
-import dev.ebb.api.compat.Revision;
 import dev.ebb.api.state.BlobState;
 import dev.ebb.api.state.ListState;
 import dev.ebb.api.state.MapState;
@@ -205,7 +204,7 @@ class StateModelTest {
       if (random.nextInt(200) == 0) {
         task.restart();
       }
-      task.setRevision(seed % 3 == 0 && step < STEP_COUNT / 6 ? Revision.V3 : Revision.LATEST);
+      task.setQueuedForms(seed % 3 == 0 && step < STEP_COUNT / 6);
       action.accept(step);
     }
     task.sleepUntilIdle();

@@ -10,8 +10,6 @@ import dev.ebb.api.Table;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Encoder;
-import dev.ebb.api.compat.ReplayRules;
-import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.metadata.Layout;
 import dev.ebb.cluster.metadata.ShardCounts;
@@ -27,8 +25,6 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 
 /** A new version processes the pending records that it can, and the rest become dead letters. */
 class VersionChangeTest {
@@ -45,8 +41,7 @@ class VersionChangeTest {
   @Test
   void keepsTheHandoffsToARemovedChain() {
     sendMessages(defineVersion(input -> addChain(input, Message::timestampMs)));
-    receiveHandoffs(
-        defineVersion(input -> input.sinkTo("out", message -> message)), 1, Revision.LATEST);
+    receiveHandoffs(defineVersion(input -> input.sinkTo("out", message -> message)), 1);
     assertThat(errors).hasSize(20).allMatch(error -> error.contains("version 2 has no stage"));
   }
 
@@ -57,11 +52,11 @@ class VersionChangeTest {
     Topology third = defineVersion(input -> addChain(input, _ -> 1L));
     assertThat(selectOwner(0)).isNotEqualTo(selectOwner(1));
 
-    receiveHandoffs(second, 1, Revision.LATEST);
+    receiveHandoffs(second, 1);
     assertThat(handoffs).isNotEmpty().allMatch(handoff -> handoff.target.equals(selectOwner(0)));
-    receiveHandoffs(third, 2, Revision.LATEST);
+    receiveHandoffs(third, 2);
     assertThat(handoffs).isNotEmpty().allMatch(handoff -> handoff.target.equals(selectOwner(1)));
-    receiveHandoffs(third, 3, Revision.LATEST);
+    receiveHandoffs(third, 3);
 
     assertThat(handoffs).isEmpty();
     assertThat(errors).isEmpty();
@@ -72,8 +67,7 @@ class VersionChangeTest {
   @Test
   void replaysTheHandoffsThatANewKeySelectorHasRejected() {
     sendMessages(defineVersion(input -> addChain(input, Message::timestampMs)));
-    receiveHandoffs(
-        defineVersion(input -> addChain(input, _ -> Long.parseLong("no key"))), 1, Revision.LATEST);
+    receiveHandoffs(defineVersion(input -> addChain(input, _ -> Long.parseLong("no key"))), 1);
     assertThat(errors).hasSize(20);
     errors.clear();
 
@@ -84,33 +78,18 @@ class VersionChangeTest {
       executor.drain(() -> false);
     }
     assertThat(handoffs).allMatch(handoff -> handoff.target.equals(selectOwner(0)));
-    receiveHandoffs(repaired, 3, Revision.LATEST);
+    receiveHandoffs(repaired, 3);
 
     assertThat(errors).isEmpty();
     assertThat(processedTimestamps).hasSize(20).doesNotHaveDuplicates();
   }
 
-  @ParameterizedTest
-  @EnumSource(names = {"V1", "V2"})
-  void repeatsTheDeadLettersOfAnEarlierReleaseForAnotherTasksKey(Revision revision) {
-    sendMessages(defineVersion(input -> addChain(input, Message::timestampMs)));
-    List<Handoff> misrouted =
-        handoffs.stream().filter(handoff -> !handoff.target.equals(selectOwner(0))).toList();
-    receiveHandoffs(defineVersion(input -> addChain(input, _ -> 0L)), 1, revision);
-    assertThat(handoffs).isEmpty();
-    assertThat(errors)
-        .isNotEmpty()
-        .hasSameSizeAs(misrouted)
-        .allMatch(error -> error.contains("selects the key 0"));
-  }
-
-  @ParameterizedTest
-  @EnumSource(names = {"V4", "V5"})
-  void keepsTheRowsToARemovedLookupOnlyInTheirTable(Revision revision) {
+  @Test
+  void keepsTheRowsToARemovedLookupOnlyInTheirTable() {
     sendMessages(defineVersion(input -> addLookup(input, addTable(input))));
-    receiveHandoffs(defineVersion(VersionChangeTest::addTable), 1, revision);
+    receiveHandoffs(defineVersion(VersionChangeTest::addTable), 1);
     // The 20 records to look up are dead letters in any case.
-    assertThat(errors.size() > 20).isEqualTo(ReplayRules.ORPHANED_TABLE_ROWS.isActiveIn(revision));
+    assertThat(errors).hasSize(20);
   }
 
   private static Table<Map<Long, Long>> addTable(Stream<Message> input) {
@@ -177,14 +156,13 @@ class VersionChangeTest {
     return executor;
   }
 
-  private void receiveHandoffs(Topology topology, int senderVersion, Revision revision) {
+  private void receiveHandoffs(Topology topology, int senderVersion) {
     var executors = new HashMap<TaskId, ChainExecutor>();
     List<Handoff> received = List.copyOf(handoffs);
     handoffs.clear();
     for (Handoff handoff : received) {
       ChainExecutor executor =
           executors.computeIfAbsent(handoff.target, task -> startBlock(task, topology, List.of()));
-      executor.setRevision(revision);
       executor.offerHandoff(handoff.record, senderVersion);
       executor.drain(() -> false);
     }

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
-import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.metadata.Layout;
 import java.util.List;
 import java.util.Map;
@@ -54,8 +53,6 @@ final class AddedFieldDefaultTest {
                 5,
                 Reordered.Tier.BASIC,
                 new Reordered.Limits(Reordered.Tier.BASIC, Reordered.Tier.BANNED)));
-    assertThat(Revision.V2.call(() -> codec.fromByteArray(stored)).tier())
-        .isEqualTo(Reordered.Tier.BANNED);
   }
 
   @Test

@@ -9,7 +9,7 @@ import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.DecodingException;
 import dev.ebb.api.codec.Schema;
-import dev.ebb.api.compat.Revision;
+import dev.ebb.api.compat.CodecRules;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -84,7 +84,7 @@ final class FieldConversionTest {
             Map.of(Set.of(1), basic, Set.of(2), new StringBuilder("premium"), Set.of(3), basic));
     Codec<Before> before = Codecs.ofRecord(Before.class);
 
-    for (Revision writer : List.of(Revision.V4, Revision.LATEST)) {
+    for (CodecRules writer : CodecRules.values()) {
       var input = new Decoder(Bytes.wrap(writer.call(() -> before.toByteArray(value))));
       After converted =
           SchemaConversion.createReader(before.getSchema(), Codecs.ofRecord(After.class))
@@ -125,24 +125,12 @@ final class FieldConversionTest {
 
     assertThat(convertValue(new Before.Visit(click), After.Visit.class).event())
         .isInstanceOf(After.Similar.Click.class);
-    // See ReplayRules.AMBIGUOUS_SUBTYPES.
-    assertThat(
-            Revision.V4
-                .call(() -> compareTypes(Before.Visit.class, After.Visit.class))
-                .findIncompatibility())
-        .isPresent();
   }
 
   @Test
   void readsNullAsEmptyOptional() {
     assertThat(convertValue(new Before.User(null), After.User.class).nickname()).isEmpty();
     assertThat(convertValue(new Before.User("a"), After.User.class).nickname()).contains("a");
-    // See ReplayRules.NULL_AS_NULL_OPTIONAL.
-    assertThat(
-            Revision.V4
-                .call(() -> convertValue(new Before.User(null), After.User.class))
-                .nickname())
-        .isNull();
   }
 
   @Test

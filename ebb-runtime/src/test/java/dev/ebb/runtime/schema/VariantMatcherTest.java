@@ -7,7 +7,6 @@ import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
-import dev.ebb.api.compat.Revision;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
@@ -78,12 +77,10 @@ final class VariantMatcherTest {
   }
 
   @Test
-  void matchesBySimpleNameOnlyInReplayOfEarlierRevision() {
+  void distinguishesVariantsWithTheSameSimpleName() {
     Function<Decoder, First.Event> reader = SchemaConversion.createReader(FIRST.getSchema(), FIRST);
     Bytes encoded = Bytes.wrap(FIRST.toByteArray(PAYMENT));
 
-    assertThat(Revision.V2.call(() -> reader.apply(new Decoder(encoded))))
-        .isEqualTo(new First.Order.Created(""));
     assertThat(reader.apply(new Decoder(encoded))).isEqualTo(PAYMENT);
   }
 

@@ -97,10 +97,10 @@ public sealed interface Input {
   /** Starts a block whose batches may be larger than usual, so that more state reads overlap. */
   record BatchLimit(int maxRecordCount) implements Derived {}
 
-  /** What earlier releases logged in place of {@link IngressStalled}. */
+  /** Ignored. An earlier release's backup may have it in an unprocessed block. */
   record Stalled(Stall stall) implements Derived {}
 
-  /** Has a block of an earlier release repeat the task's watermarks. */
+  /** Ignored, like {@link Stalled}. */
   record WatermarkRequest() implements Derived {}
 
   /** Precedes the admitted inputs of a block that may send less than usual. */
@@ -131,6 +131,6 @@ public sealed interface Input {
     }
   }
 
-  /** Precedes the admitted inputs. No task makes such requests below feature level 5. */
+  /** Precedes the admitted inputs. */
   record RowsRequested(List<RowRequest> requests) implements Derived {}
 }

@@ -3,7 +3,6 @@ package dev.ebb.worker.format;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
-import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.api.compat.Revision;
 import dev.ebb.worker.topic.ProducerBatch;
 import dev.ebb.worker.topic.RecordFingerprint;
@@ -15,6 +14,8 @@ import java.util.List;
  * records are {@link Input.Parsed}, so their headers are written as differences.
  */
 final class ProducedCodec {
+  private static final Revision FORWARDED_FLAG_REVISION = Revision.V5;
+
   private ProducedCodec() {}
 
   static void encodeBatches(
@@ -65,6 +66,6 @@ final class ProducedCodec {
   }
 
   private static boolean hasForwardedFlag(Revision revision) {
-    return !ReplayRules.UNAWAITED_FORWARDERS.isActiveIn(revision);
+    return !revision.isBefore(FORWARDED_FLAG_REVISION);
   }
 }

@@ -4,7 +4,6 @@ import dev.ebb.api.Message;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.DecodingException;
-import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.runtime.eventtime.BatchSender;
 import dev.ebb.runtime.operator.ChainExecutor;
 import dev.ebb.runtime.operator.RecordPositions;
@@ -62,12 +61,8 @@ public final class BlockReader {
   public void beginBlock(ChainExecutor executor) {
     executor.beginBlock(block.number(), block.timeMs());
     for (Input input : block.inputs()) {
-      if (input instanceof Input.Stalled(var stall)) {
-        executor.offerLegacyStall(stall);
-      } else if (input instanceof Input.IngressStalled(var stall)) {
+      if (input instanceof Input.IngressStalled(var stall)) {
         executor.offerStall(stall);
-      } else if (input instanceof Input.WatermarkRequest) {
-        executor.repeatWatermarks();
       } else if (input instanceof Input.Watermarks(var links)) {
         executor.offerWatermarks(links);
       } else if (input instanceof Input.OutputShare(int maxBytes)) {
@@ -147,11 +142,7 @@ public final class BlockReader {
     int endIndex = nextMessageIndex + Math.min(maxCount, messageCount - nextMessageIndex);
     int count = executor.countSimultaneous(current, messages.subList(nextMessageIndex, endIndex));
     // The watermark advances after each part, and must not pass the send times of the next.
-    boolean isPart =
-        count > 0
-            && count < messageCount
-            && executor.tracksProducers()
-            && !ReplayRules.FAST_CLOCKS_AT_TASK_TIME.isActiveIn(executor.getRevision());
+    boolean isPart = count > 0 && count < messageCount && executor.tracksProducers();
     executor.offerSender(
         isPart
             ? current.describePart(messages.subList(nextMessageIndex, nextMessageIndex + count))

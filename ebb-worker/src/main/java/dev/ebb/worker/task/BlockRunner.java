@@ -236,7 +236,6 @@ final class BlockRunner {
     }
     blockStartNanos = services.loop().getNanoTime();
     isDrained = false;
-    executor.setRevision(task.getReplay().getRevision(block));
     task.getCallGuard().beginBlock(task.getReplay().findSkippedCalls(block));
     created.beginBlock(executor);
     if (compactor != null) {

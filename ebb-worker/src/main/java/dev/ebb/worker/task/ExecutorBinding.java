@@ -1,6 +1,5 @@
 package dev.ebb.worker.task;
 
-import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.control.TaskProgress;
 import dev.ebb.deploy.PipelineVersions;
@@ -103,10 +102,8 @@ final class ExecutorBinding {
 
   /** Has the next block load the copies of tables again whose rows the task may have lost. */
   void recordAcceptedLoss(long nowMs) {
-    if (!ReplayRules.UNREPEATED_TABLE_LOADS.isActive()) {
-      CopyLoad.recordAcceptedLoss(state, versions.getLayout().version(), nowMs);
-      dropExecutor();
-    }
+    CopyLoad.recordAcceptedLoss(state, versions.getLayout().version(), nowMs);
+    dropExecutor();
   }
 
   private void dropExecutor() {

@@ -1,7 +1,5 @@
 package dev.ebb.worker.task;
 
-import dev.ebb.api.compat.FeatureLevel;
-import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.metadata.RecoveryOverride;
 import dev.ebb.runtime.graph.Chain;
@@ -172,12 +170,6 @@ public final class Replay {
   /** Returns whether an earlier owner has processed {@code block}, and logged the result. */
   boolean hasChecksums(Block block) {
     return findChecksums(block) != null;
-  }
-
-  /** Returns the revision that ran {@code block} according to the log, or else the active one. */
-  Revision getRevision(Block block) {
-    LogRecord.Checksums checksums = findChecksums(block);
-    return checksums == null ? FeatureLevel.getActive() : checksums.revision();
   }
 
   /** Returns null unless an earlier owner has logged the block's checksums. */

@@ -1,6 +1,5 @@
 package dev.ebb.worker.task;
 
-import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.runtime.eventtime.IngressStall;
 import dev.ebb.runtime.eventtime.IngressStall.Kind;
 import dev.ebb.runtime.eventtime.ProducerTracker;
@@ -75,7 +74,7 @@ final class StallTracker {
     if (hasSilentOwner || hasSilenceEnded) {
       awaitRetransmissions(takeoverTimeMs, updateTimeMs);
     }
-    if (updateTimeMs <= unknownProducerEndMs && !ReplayRules.UNAWAITED_SILENT_OWNERS.isActive()) {
+    if (updateTimeMs <= unknownProducerEndMs) {
       listProducer(
           delayedProducerIds,
           IngressStall.UNKNOWN_PRODUCER_ID,

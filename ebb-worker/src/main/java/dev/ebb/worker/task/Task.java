@@ -1,5 +1,6 @@
 package dev.ebb.worker.task;
 
+import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.control.TaskReport;
 import dev.ebb.cluster.metadata.FailedRecord;
@@ -807,7 +808,7 @@ public final class Task implements AdmittingTask {
               binding.getVersion(),
               actual,
               callGuard.listSkippedCalls(),
-              executor.getRevision(),
+              Revision.LATEST,
               changelog.finishBlock(block, binding::takeSnapshot)));
       if (changelog.canOmitSlices() && block.hasSlice()) {
         inbox.replaceUnlogged(block.removeSliceRecords());

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.ebb.api.Format;
 import dev.ebb.api.Pipeline;
 import dev.ebb.api.codec.Codecs;
-import dev.ebb.api.compat.Revision;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,12 +32,7 @@ class CombineSharingTest {
 
   @Test
   void keepsAMergersChangeOutOfTheOtherGroups() {
-    assertThat(appendSharedTags(Revision.LATEST)).containsExactly("a[tag, tag]", "b[tag]");
-  }
-
-  @Test
-  void replaysTheThirdReleaseWithSharedObjects() {
-    assertThat(appendSharedTags(Revision.V3)).containsExactly("a[tag, tag]", "b[tag, tag]");
+    assertThat(appendSharedTags()).containsExactly("a[tag, tag]", "b[tag]");
   }
 
   private static SingleTask mergeSpans(Supplier<List<String>> tags) {
@@ -60,7 +54,7 @@ class CombineSharingTest {
     return task;
   }
 
-  private static List<String> appendSharedTags(Revision revision) {
+  private static List<String> appendSharedTags() {
     var sharedTags = new ArrayList<>(List.of("tag"));
     var pipeline = new Pipeline();
     SingleTask.readWords(pipeline)
@@ -75,7 +69,6 @@ class CombineSharingTest {
             Duration.ZERO)
         .sinkTo("results", visit -> Format.TEXT.toMessage(visit.page + visit.tags));
     var task = new SingleTask(pipeline);
-    task.executor.setRevision(revision);
     task.runWords(1, "a", "b", "a");
     return task.outputs;
   }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.ebb.api.Format;
 import dev.ebb.api.Pipeline;
 import dev.ebb.api.codec.Codecs;
-import dev.ebb.api.compat.Revision;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -87,41 +86,13 @@ class CombineSnapshotTest {
   }
 
   @Test
-  void flushesABufferAboveItsTasksShareUnlessAnEarlierRevisionHasKeptIt() {
+  void flushesABufferAboveItsTasksShare() {
     SingleTask task = createTask(Sale::add);
     task.outputShareBytes = 256 << 10;
     String note = "n".repeat(300 << 10);
 
-    task.executor.setRevision(Revision.V4);
     task.runWords(1, "a:x:" + note);
-    assertThat(task.executor.getWakeupTimeMs()).isEqualTo(101);
-
-    task.executor.setRevision(Revision.LATEST);
-    task.runWords(2, "b:x");
-    assertThat(task.executor.getWakeupTimeMs()).isEqualTo(2);
-  }
-
-  @Test
-  void replaysTheBlocksOfAnEarlierRevisionWithTheOriginalRecords() {
-    SingleTask task = createTask(Sale::add);
-    task.executor.setRevision(Revision.V2);
-
-    task.runWords(1, "a:p", "a:o:-");
-    task.runBlock(1000);
-
-    assertThat(task.outputs).containsExactly("a{p=1, o=1}");
-    assertThat(task.deadLetters).isEmpty();
-  }
-
-  @Test
-  void rejectsTheUnencodableGroupThatAnEarlierRevisionLeft() {
-    SingleTask task = createTask(Sale::add);
-    task.executor.setRevision(Revision.V2);
-    task.runWords(1, "a:p", "a:o", "b:x:-");
-    task.executor.setRevision(Revision.LATEST);
-
-    assertThat(flushLiveAndRestored(task)).containsExactly("a{o=1, p=1}");
-    assertThat(task.deadLetters).hasSize(1);
+    assertThat(task.executor.getWakeupTimeMs()).isEqualTo(1);
   }
 
   private SingleTask createTask(BinaryOperator<Sale> merger) {

@@ -9,8 +9,6 @@ import dev.ebb.api.Stream;
 import dev.ebb.api.Table;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
-import dev.ebb.api.compat.ReplayRules;
-import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.control.RowRequest;
 import java.util.List;
@@ -60,19 +58,6 @@ class CopyLoadTest {
     assertThat(tasks.outputs).containsExactly("6 rows");
     assertThat(tasks.handoffs).isEmpty();
     assertThat(tasks.executors.get(READER).listRowRequests()).isEmpty();
-  }
-
-  @Test
-  void loadsWithEmptyEndsAtLevelFour() {
-    tasks.revision = Revision.V4;
-    startLoad();
-    assertThat(ReplayRules.UNREPEATED_TABLE_LOADS.isActiveIn(tasks.revision)).isTrue();
-    assertThat(tasks.handoffs).filteredOn(each -> each.record().length() == 1).hasSize(4);
-
-    tasks.sendTexts(0, "query");
-    tasks.deliverHandoffs();
-
-    assertThat(tasks.outputs).containsExactly("6 rows");
   }
 
   private void startLoad() {

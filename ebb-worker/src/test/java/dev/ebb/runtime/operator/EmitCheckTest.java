@@ -11,8 +11,6 @@ import dev.ebb.api.Pipeline;
 import dev.ebb.api.Stream;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
-import dev.ebb.api.compat.ReplayRules;
-import dev.ebb.api.compat.Revision;
 import dev.ebb.api.state.ValueState;
 import java.time.Duration;
 import java.util.List;
@@ -95,26 +93,8 @@ class EmitCheckTest {
   }
 
   @Test
-  void failsTheHandoffInABlockOfAnEarlierRelease() {
-    var task = new SingleTask(definePipeline(Path.DIRECT, LAMBDA));
-    task.executor.setRevision(Revision.V3);
-
-    task.runWords(1, "bad");
-
-    assertThat(task.deadLetters)
-        .extracting(deadLetter -> getHeader(deadLetter, "stage"))
-        .containsExactly("receive");
-  }
-
-  @Test
   void failsTheCallBeforeAnAsynchronousStage() {
-    assertThat(findFailingStage(Revision.LATEST)).isEqualTo("wrap");
-  }
-
-  @Test
-  void failsTheAsynchronousStageInABlockOfAnEarlierRelease() {
-    assertThat(ReplayRules.UNCHECKED_STORED_INPUTS.isActiveIn(Revision.V4)).isTrue();
-    assertThat(findFailingStage(Revision.V4)).isEqualTo("call");
+    assertThat(findFailingStage()).isEqualTo("wrap");
   }
 
   @ParameterizedTest
@@ -153,7 +133,7 @@ class EmitCheckTest {
         .containsExactly("wrap");
   }
 
-  private static String findFailingStage(Revision revision) {
+  private static String findFailingStage() {
     var pipeline = new Pipeline();
     SingleTask.readWords(pipeline)
         .keyBy(word -> word, KeyType.STRING)
@@ -166,7 +146,6 @@ class EmitCheckTest {
             Codecs.STRING)
         .sinkTo("results", Format.TEXT::toMessage);
     var task = new SingleTask(pipeline);
-    task.executor.setRevision(revision);
 
     task.runWords(1, "bad");
 

@@ -8,14 +8,11 @@ import dev.ebb.api.KeyType;
 import dev.ebb.api.Pipeline;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codecs;
-import dev.ebb.api.compat.ReplayRules;
-import dev.ebb.api.compat.Revision;
 import dev.ebb.api.external.ExternalValue;
 import dev.ebb.state.StateUnavailableException;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -58,17 +55,6 @@ class ExternalMissTest {
             CompletableFuture.completedFuture(word)
                 .thenApply(ExternalMissTest::resolveWord)
                 .join());
-  }
-
-  @Test
-  void keepsTheFallbackInABlockOfAnEarlierRelease() {
-    assertThat(ReplayRules.CAUGHT_EXTERNAL_MISSES.isActiveIn(Revision.V4)).isTrue();
-    SingleTask task = createTask(Site.MAP, ExternalMissTest::resolveOrFallBack);
-    task.executor.setRevision(Revision.V4);
-
-    task.runWords(1, "?");
-
-    assertThat(task.outputs).containsExactly("fallback");
   }
 
   private void assertRepeatedCalls(Site site, UnaryOperator<String> function) {

@@ -8,14 +8,11 @@ import dev.ebb.api.KeyedContext;
 import dev.ebb.api.KeyedProcessFunction;
 import dev.ebb.api.Pipeline;
 import dev.ebb.api.codec.Codecs;
-import dev.ebb.api.compat.ReplayRules;
-import dev.ebb.api.compat.Revision;
 import dev.ebb.api.state.ValueState;
 import dev.ebb.cluster.TaskId;
-import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A dead letter can be in another task than its key, as after a restore by release 0.4.0. */
 class ForwardedReplayTest {
@@ -48,9 +45,8 @@ class ForwardedReplayTest {
   private final VersionedTasks tasks = new VersionedTasks(3);
 
   @ParameterizedTest
-  @CsvSource({"V5, false", "V5, true", "V4, false", "V4, true"})
-  void replaysInTaskThatOwnsKey(Revision revision, boolean usesTimer) {
-    tasks.revision = revision;
+  @ValueSource(booleans = {false, true})
+  void replaysInTaskThatOwnsKey(boolean usesTimer) {
     tasks.deployVersion(definePipeline(new Reporter(usesTimer, /* isFixed= */ false)));
     tasks.sendTexts(0, "a", "a");
     tasks.deliverHandoffs();
@@ -62,12 +58,7 @@ class ForwardedReplayTest {
 
     tasks.replayDeadLetters();
 
-    List<String> earlierOutputs = usesTimer ? List.of("a false") : List.of();
-    assertThat(tasks.outputs)
-        .isEqualTo(
-            ReplayRules.UNFORWARDED_REPLAYS.isActiveIn(revision)
-                ? earlierOutputs
-                : List.of("a true"));
+    assertThat(tasks.outputs).containsExactly("a true");
   }
 
   private static Consumer<Pipeline> definePipeline(Reporter reporter) {

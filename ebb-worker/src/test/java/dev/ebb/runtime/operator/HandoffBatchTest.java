@@ -11,7 +11,6 @@ import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.api.codec.Schema;
-import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.runtime.graph.Topology;
 import dev.ebb.worker.format.Input;
@@ -62,7 +61,6 @@ class HandoffBatchTest {
     singly.executor.observeKeys((_, _) -> {});
 
     for (SingleTask task : List.of(together, singly)) {
-      task.executor.setRevision(Revision.V3); // Its calls do not check what they emit.
       task.runWords(0, words);
     }
 

@@ -10,8 +10,6 @@ import dev.ebb.api.KeyedStream;
 import dev.ebb.api.Pipeline;
 import dev.ebb.api.Stream;
 import dev.ebb.api.codec.Codecs;
-import dev.ebb.api.compat.ReplayRules;
-import dev.ebb.api.compat.Revision;
 import dev.ebb.api.state.ValueState;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -70,11 +68,10 @@ class IdempotencyKeyTest {
           return copies.union(copies);
         };
 
-    List<String> calls = listCalls(copier, Revision.V5, /* isRestored= */ false, "a", "a", "b");
+    List<String> calls = listCalls(copier, /* isRestored= */ false, "a", "a", "b");
 
     assertThat(calls).hasSize(12).doesNotHaveDuplicates();
-    assertThat(listCalls(copier, Revision.V5, /* isRestored= */ true, "a", "a", "b"))
-        .hasSameElementsAs(calls);
+    assertThat(listCalls(copier, /* isRestored= */ true, "a", "a", "b")).hasSameElementsAs(calls);
   }
 
   @Test
@@ -89,8 +86,8 @@ class IdempotencyKeyTest {
                 },
                 Codecs.STRING);
 
-    var calls = new ArrayList<>(listCalls(joiner, Revision.V5, /* isRestored= */ false, "a", "b"));
-    calls.addAll(listCalls(joiner, Revision.V5, /* isRestored= */ true, "a", "b"));
+    var calls = new ArrayList<>(listCalls(joiner, /* isRestored= */ false, "a", "b"));
+    calls.addAll(listCalls(joiner, /* isRestored= */ true, "a", "b"));
 
     assertThat(calls).map(call -> call.split(" ")[1]).hasSize(4).doesNotHaveDuplicates();
   }
@@ -140,10 +137,10 @@ class IdempotencyKeyTest {
     Function<KeyedStream<Integer, String>, Stream<String>> stages =
         words -> words.process("repeat", delay, Codecs.STRING);
 
-    List<String> calls = listCalls(stages, Revision.V5, /* isRestored= */ false, "a");
+    List<String> calls = listCalls(stages, /* isRestored= */ false, "a");
 
     assertThat(calls).hasSizeGreaterThan(1).doesNotHaveDuplicates();
-    assertThat(listCalls(stages, Revision.V5, /* isRestored= */ true, "a"))
+    assertThat(listCalls(stages, /* isRestored= */ true, "a"))
         .filteredOn(calls::contains)
         .containsExactly(calls.getFirst());
   }
@@ -156,20 +153,6 @@ class IdempotencyKeyTest {
         "a",
         "b",
         "a");
-  }
-
-  @Test
-  void namesAdmittingBlockAtLevelFour() throws Exception {
-    assertThat(ReplayRules.HANDOFFS_WITHOUT_ORIGIN.isActiveIn(Revision.V4)).isTrue();
-    assertThat(
-            listCalls(
-                words -> words.filter("pass", _ -> true),
-                Revision.V4,
-                /* isRestored= */ false,
-                "a"))
-        .singleElement()
-        .asString()
-        .matches("a call-\\d+-0-\\d+-0");
   }
 
   /** All records set the same timer, as those of one window do. */
@@ -193,23 +176,20 @@ class IdempotencyKeyTest {
   private static void assertStableKeys(
       Function<KeyedStream<Integer, String>, Stream<String>> stages, int callCount, String... words)
       throws Exception {
-    List<String> calls = listCalls(stages, Revision.V5, /* isRestored= */ false, words);
+    List<String> calls = listCalls(stages, /* isRestored= */ false, words);
 
     assertThat(calls).map(call -> call.split(" ")[1]).hasSize(callCount).doesNotHaveDuplicates();
-    assertThat(listCalls(stages, Revision.V5, /* isRestored= */ true, words))
-        .hasSameElementsAs(calls);
+    assertThat(listCalls(stages, /* isRestored= */ true, words)).hasSameElementsAs(calls);
   }
 
   /** Returns each call's record and idempotency key. */
   private static List<String> listCalls(
       Function<KeyedStream<Integer, String>, Stream<String>> stages,
-      Revision revision,
       boolean isRestored,
       String... words)
       throws Exception {
     var calls = new ArrayList<String>();
     var tasks = new VersionedTasks(1);
-    tasks.revision = revision;
     Consumer<Pipeline> definition =
         pipeline ->
             stages

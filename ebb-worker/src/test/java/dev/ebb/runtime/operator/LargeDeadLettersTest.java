@@ -7,8 +7,6 @@ import dev.ebb.api.KeyType;
 import dev.ebb.api.Message;
 import dev.ebb.api.Pipeline;
 import dev.ebb.api.codec.Codecs;
-import dev.ebb.api.compat.ReplayRules;
-import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.TaskId;
 import java.util.List;
 import java.util.function.Consumer;
@@ -45,14 +43,6 @@ class LargeDeadLettersTest {
     tasks.runBlock(TASK, executor -> executor.offerDiscards(List.of(RedriveHeader.Id.of(excerpt))));
 
     assertThat(isStored(excerpt)).isFalse();
-  }
-
-  @Test
-  void keepsOnlyExcerptAtLevelFour() {
-    tasks.revision = Revision.V4;
-
-    assertThat(ReplayRules.TRUNCATED_DEAD_LETTERS.isActiveIn(tasks.revision)).isTrue();
-    assertThat(RedriveHeader.find(failRecord())).isEmpty();
   }
 
   private Message failRecord() {

@@ -6,15 +6,12 @@ import dev.ebb.api.Format;
 import dev.ebb.api.KeyType;
 import dev.ebb.api.Pipeline;
 import dev.ebb.api.Stream;
-import dev.ebb.api.compat.ReplayRules;
-import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.TaskId;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A record that a deploy has left without a stage is replayed by a version that has one again. */
@@ -82,10 +79,8 @@ class OrphanReplayTest {
     assertThat(tasks.outputs).containsExactly("abcdef");
   }
 
-  @ParameterizedTest
-  @EnumSource(names = {"V4", "V5"})
-  void addsHeaderAndChecksumFromLevelFive(Revision revision) {
-    tasks.revision = revision;
+  @Test
+  void addsHeaderAndChecksum() {
     tasks.deployVersion(
         pipeline ->
             SingleTask.readWords(pipeline).startNewChain().sinkTo("out", Format.TEXT::toMessage));
@@ -97,11 +92,8 @@ class OrphanReplayTest {
 
     tasks.deliverHandoffs();
 
-    assertThat(RedriveHeader.find(tasks.deadLetters.getFirst().message()).isEmpty())
-        .isEqualTo(ReplayRules.UNREPLAYABLE_ORPHANS.isActiveIn(revision))
-        .isEqualTo(revision == Revision.V4);
-    assertThat(receiver.getChecksums())
-        .hasSize(stageCount + (ReplayRules.UNCHECKED_DEAD_LETTERS.isActiveIn(revision) ? 0 : 1));
+    assertThat(RedriveHeader.find(tasks.deadLetters.getFirst().message())).isPresent();
+    assertThat(receiver.getChecksums()).hasSize(stageCount + 1);
   }
 
   @Test

@@ -9,7 +9,6 @@ import dev.ebb.api.Message;
 import dev.ebb.api.Pipeline;
 import dev.ebb.api.Stream;
 import dev.ebb.api.codec.Codecs;
-import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.metadata.Layout;
 import dev.ebb.cluster.metadata.ShardCounts;
 import dev.ebb.runtime.graph.Topology;
@@ -109,12 +108,10 @@ class RedriveInputsTest {
     var task =
         new SingleTask(
             defineOneInput(2, payees -> addFeeStage(payees).union(payees)), 0, List.of());
-    task.executor.setRevision(Revision.V2);
     task.runWords(1, "alice>bob");
-    Message deadLetter = task.deadLetters.getLast();
+    Message deadLetter = SingleTask.toSecondReleaseForm(task.deadLetters.getLast());
     Topology withoutDirectBranch = defineOneInput(1, payees -> addFeeStage(payees).startNewChain());
 
-    assertThat(RedriveHeader.find(deadLetter).orElseThrow().excludedStages()).isNull();
     verifyStillReplayable(replayDeadLetter(deadLetter, withoutDirectBranch));
   }
 

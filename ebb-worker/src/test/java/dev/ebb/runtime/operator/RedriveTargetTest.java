@@ -8,7 +8,6 @@ import dev.ebb.api.Message;
 import dev.ebb.api.Pipeline;
 import dev.ebb.api.Stream;
 import dev.ebb.api.codec.Codecs;
-import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.metadata.Layout;
 import dev.ebb.cluster.metadata.ShardCounts;
 import dev.ebb.runtime.graph.Topology;
@@ -16,6 +15,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A stage and an output topic may share a name. A replay goes to the one that failed. */
 class RedriveTargetTest {
@@ -31,27 +31,27 @@ class RedriveTargetTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"V2", "V3", "V4"})
-  void replaysIntoTheSinkBehindAnAddedStage(Revision revision) {
-    Message deadLetter = failRecord(defineSequence(Failure.SINK), revision);
+  @ValueSource(booleans = {false, true})
+  void replaysIntoTheSinkBehindAnAddedStage(boolean isOfSecondRelease) {
+    Message deadLetter = failRecord(defineSequence(Failure.SINK), isOfSecondRelease);
 
     assertThat(replayDeadLetter(deadLetter, defineSequence(Failure.NONE)).outputs)
         .containsExactly("booked alice");
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"V2", "V3", "V4"})
-  void replaysIntoTheKeyByBehindAnAddedStage(Revision revision) {
-    Message deadLetter = failRecord(defineSequence(Failure.SELECTOR), revision);
+  @ValueSource(booleans = {false, true})
+  void replaysIntoTheKeyByBehindAnAddedStage(boolean isOfSecondRelease) {
+    Message deadLetter = failRecord(defineSequence(Failure.SELECTOR), isOfSecondRelease);
 
     assertThat(replayDeadLetter(deadLetter, defineSequence(Failure.NONE)).outputs)
         .containsExactly("booked alice");
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"V2", "V3", "V4"})
-  void replaysIntoTheStageIfTheSinkHasTheSameInput(Revision revision) {
-    Message deadLetter = failRecord(defineBranches(Failure.STAGE), revision);
+  @ValueSource(booleans = {false, true})
+  void replaysIntoTheStageIfTheSinkHasTheSameInput(boolean isOfSecondRelease) {
+    Message deadLetter = failRecord(defineBranches(Failure.STAGE), isOfSecondRelease);
 
     assertThat(replayDeadLetter(deadLetter, defineBranches(Failure.NONE)).outputs)
         .containsExactly("booked alice");
@@ -60,7 +60,7 @@ class RedriveTargetTest {
   @ParameterizedTest
   @EnumSource(names = {"SELECTOR", "SINK"})
   void distinguishesRecordsWithoutAKeyByTheStoredKind(Failure failure) {
-    Message deadLetter = failRecord(defineBranches(failure), Revision.LATEST);
+    Message deadLetter = failRecord(defineBranches(failure), /* isOfSecondRelease= */ false);
 
     assertThat(replayDeadLetter(deadLetter, defineBranches(Failure.NONE)).outputs)
         .containsExactly(failure == Failure.SINK ? "alice" : "booked alice");
@@ -68,7 +68,8 @@ class RedriveTargetTest {
 
   @Test
   void keepsAnAmbiguousDeadLetterOfAnEarlierRelease() {
-    Message deadLetter = failRecord(defineBranches(Failure.SELECTOR), Revision.V2);
+    Message deadLetter =
+        failRecord(defineBranches(Failure.SELECTOR), /* isOfSecondRelease= */ true);
 
     SingleTask task = replayDeadLetter(deadLetter, defineBranches(Failure.NONE));
 
@@ -78,12 +79,13 @@ class RedriveTargetTest {
     assertThat(RedriveHeader.find(task.deadLetters.getFirst())).isPresent();
   }
 
-  private static Message failRecord(Topology topology, Revision revision) {
+  private static Message failRecord(Topology topology, boolean isOfSecondRelease) {
     var task = new SingleTask(topology, 0, List.of());
-    task.executor.setRevision(revision);
     task.runWords(1, "alice");
     assertThat(task.deadLetters).hasSize(1);
-    return task.deadLetters.getFirst();
+    return isOfSecondRelease
+        ? SingleTask.toSecondReleaseForm(task.deadLetters.getFirst())
+        : task.deadLetters.getFirst();
   }
 
   private static SingleTask replayDeadLetter(Message deadLetter, Topology topology) {

@@ -70,6 +70,21 @@ final class SingleTask implements ChainOutput {
         new ProducerBatch(producerId, 0, baseSequence, messages.size(), 0, payload), 0);
   }
 
+  /** Removes what the second release did not write to a replay header. */
+  static Message toSecondReleaseForm(Message deadLetter) {
+    RedriveHeader header = RedriveHeader.find(deadLetter).orElseThrow();
+    return new RedriveHeader(
+            header.id(),
+            header.stage(),
+            header.input(),
+            header.key(),
+            header.schema(),
+            header.headerCount(),
+            /* excludedStages= */ null,
+            /* isTopic= */ null)
+        .appendTo(header.removeFailureHeaders(deadLetter));
+  }
+
   static String getHeader(Message deadLetter, String name) {
     return deadLetter.headers().stream()
         .filter(header -> header.name().equals(name))

@@ -9,8 +9,6 @@ import dev.ebb.api.Pipeline;
 import dev.ebb.api.Stream;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
-import dev.ebb.api.compat.ReplayRules;
-import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.metadata.Layout;
 import dev.ebb.cluster.metadata.ShardCounts;
 import dev.ebb.runtime.graph.Topology;
@@ -21,7 +19,6 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -39,11 +36,9 @@ class UnreplayableDeadLettersTest {
 
   record WordKey(String word) {}
 
-  @ParameterizedTest
-  @EnumSource(names = {"V4", "V5"})
-  void replaysInputOfMapsWhoseOutputItsCodecRefuses(Revision revision) {
+  @Test
+  void replaysInputOfMapsWhoseOutputItsCodecRefuses() {
     var tasks = new VersionedTasks(1);
-    tasks.revision = revision;
     Function<String, Consumer<Pipeline>> definitions =
         failingWord ->
             pipeline ->
@@ -59,11 +54,7 @@ class UnreplayableDeadLettersTest {
 
     tasks.replayDeadLetters();
 
-    assertThat(tasks.outputs)
-        .isEqualTo(
-            ReplayRules.UNTRACED_REFUSED_RECORDS.isActiveIn(revision)
-                ? List.of("a", "c")
-                : List.of("a", "c", "b"));
+    assertThat(tasks.outputs).containsExactly("a", "c", "b");
   }
 
   @ParameterizedTest

@@ -5,7 +5,6 @@ import dev.ebb.api.Message;
 import dev.ebb.api.Pipeline;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Encoder;
-import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.metadata.Layout;
 import dev.ebb.cluster.metadata.ShardCounts;
@@ -35,7 +34,6 @@ final class VersionedTasks {
   final Map<TaskId, TaskState> states = new TreeMap<>();
   final Map<TaskId, ChainExecutor> executors = new TreeMap<>();
   Layout layout = Layout.EMPTY;
-  Revision revision = Revision.LATEST;
   long timeMs = 1;
   private final int shardCount;
 
@@ -92,7 +90,6 @@ final class VersionedTasks {
 
   void runBlock(TaskId task, Consumer<ChainExecutor> input) {
     ChainExecutor executor = executors.get(task);
-    executor.setRevision(revision);
     timeMs++;
     executor.beginBlock(timeMs, timeMs);
     executor.releaseQueuedOutputs();

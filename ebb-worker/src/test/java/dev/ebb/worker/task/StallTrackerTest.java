@@ -2,7 +2,6 @@ package dev.ebb.worker.task;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.runtime.eventtime.IngressStall;
 import dev.ebb.runtime.eventtime.IngressStall.Kind;
@@ -89,23 +88,6 @@ class StallTrackerTest {
     next.recordSilentOwners();
     assertThat(next.takeStall().delayedProducerIds())
         .containsExactly(IngressStall.UNKNOWN_PRODUCER_ID);
-  }
-
-  @Test
-  void logsNoUnknownProducerWhileTheEarlierReleaseMayReplayTheBlock() {
-    tracker.watchPreviousOwners(
-        new FixedOwners(/* haveRejoined= */ false, /* isAnySilent= */ true));
-    tracker.recordStart(/* lastBlockTimeMs= */ 1000, 9000);
-    tracker.recordIdleTime(21_000);
-
-    IngressStall stall =
-        Revision.V4.call(
-            () -> {
-              tracker.recordSilentOwners();
-              return tracker.takeStall();
-            });
-
-    assertThat(stall.delayedProducerIds()).isEmpty();
   }
 
   @Test

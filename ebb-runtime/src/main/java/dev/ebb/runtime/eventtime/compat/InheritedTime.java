@@ -1,7 +1,5 @@
 package dev.ebb.runtime.eventtime.compat;
 
-import dev.ebb.runtime.watermark.Watermark;
-
 /**
  * The event times that a partition has from before a change of the shard count. Its own clock
  * starts at the earliest of the old partitions whose records it may get, and cannot stand for both.
@@ -11,21 +9,4 @@ import dev.ebb.runtime.watermark.Watermark;
  */
 public record InheritedTime(long holdMs, long latestMs, LaggingInputs lagging) {
   static final InheritedTime NONE = new InheritedTime(0, 0, LaggingInputs.NONE);
-
-  InheritedTime releaseHold() {
-    return holdMs == 0 ? this : new InheritedTime(0, latestMs, lagging);
-  }
-
-  InheritedTime withLagging(LaggingInputs updated) {
-    return new InheritedTime(holdMs, latestMs, updated);
-  }
-
-  Watermark adjustWatermark(Watermark own, long disorderMs) {
-    long timeMs = (own.isIdle() ? latestMs : holdMs) - disorderMs;
-    Watermark raised =
-        timeMs <= own.timeMs()
-            ? own
-            : new Watermark(timeMs, own.isIdle(), own.isSkewed(), own.confirmedTimeMs());
-    return lagging.limitWatermark(raised, disorderMs);
-  }
 }

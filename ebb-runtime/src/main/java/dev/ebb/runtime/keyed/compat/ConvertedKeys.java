@@ -5,7 +5,6 @@ import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
-import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.runtime.keyed.KeyCodecs;
 import dev.ebb.runtime.keyed.StateExpiry;
 import dev.ebb.runtime.keyed.TaskState;
@@ -27,8 +26,7 @@ public final class ConvertedKeys {
       implements Codec<K> {
     @Override
     public void encode(K key, Encoder encoder) {
-      Bytes converted =
-          ReplayRules.UNMATCHED_CONVERTED_KEYS.isActive() ? null : convertedEncodings.apply(key);
+      Bytes converted = convertedEncodings.apply(key);
       if (converted == null) {
         codec.encode(key, encoder);
       } else {

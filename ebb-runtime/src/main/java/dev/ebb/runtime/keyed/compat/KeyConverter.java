@@ -3,8 +3,8 @@ package dev.ebb.runtime.keyed.compat;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Decoder;
+import dev.ebb.api.compat.FirstRelease;
 import dev.ebb.api.compat.LegacyForm;
-import dev.ebb.api.compat.Revision;
 import dev.ebb.runtime.keyed.KeyCodecs;
 import java.util.List;
 import java.util.function.Supplier;
@@ -54,7 +54,7 @@ final class KeyConverter<K> {
   List<Bytes> listFirstReleaseEncodings(K key) {
     // That release may have parsed the key, which converted its times to UTC.
     List<Bytes> stored =
-        Revision.V1.call(
+        FirstRelease.emulate(
             () ->
                 Stream.<Supplier<K>>of(
                         () -> key, () -> legacyCodec.fromByteArray(legacyCodec.toByteArray(key)))

@@ -4,7 +4,6 @@ import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Schema;
-import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.runtime.keyed.KeyCodecs;
 import dev.ebb.runtime.keyed.StageTimers;
 import dev.ebb.runtime.keyed.TaskState;
@@ -78,7 +77,7 @@ final class KeyVariantScan {
 
   /** Returns false if {@code shouldYield} cut the scan short. Call it at the start of a block. */
   boolean continueScan(BooleanSupplier shouldYield) {
-    if (!hasKeys || marker.exists() || ReplayRules.SINGLE_KEY_ENCODING.isActive()) {
+    if (!hasKeys || marker.exists()) {
       return true;
     }
     if (!hasStarted) {

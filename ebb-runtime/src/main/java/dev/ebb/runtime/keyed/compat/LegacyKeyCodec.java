@@ -6,7 +6,6 @@ import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.api.codec.Schema;
 import dev.ebb.api.codec.UnorderedContainer;
-import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.runtime.keyed.KeyCodecs;
 import dev.ebb.runtime.keyed.TaskState;
 import dev.ebb.runtime.schema.Schemas;
@@ -109,7 +108,7 @@ final class LegacyKeyCodec<K> implements Codec<K> {
         mayUseFormat
             ? schemas.hasLegacyKeys() || !variants.isEmpty()
             : schemas.hasLegacyKeys() && mayContainSurrogate(encoder, start);
-    if (!mayHaveOtherEncoding || ReplayRules.SINGLE_KEY_ENCODING.isActive()) {
+    if (!mayHaveOtherEncoding) {
       return;
     }
     Candidates candidates =

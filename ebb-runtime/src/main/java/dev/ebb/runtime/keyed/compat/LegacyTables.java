@@ -1,7 +1,6 @@
 package dev.ebb.runtime.keyed.compat;
 
 import dev.ebb.api.compat.LegacyForm;
-import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.runtime.keyed.TaskState;
 import dev.ebb.runtime.schema.Schemas;
 import java.util.Locale;
@@ -47,9 +46,7 @@ final class LegacyTables {
       }
     }
     // LegacyKeyCodec finds the altered keys of a task that release 0.1.0 has run.
-    if (hasLegacyTables
-        && !state.getSchemas().hasLegacyKeys()
-        && !ReplayRules.UNMATCHED_CONVERTED_KEYS.isActive()) {
+    if (hasLegacyTables && !state.getSchemas().hasLegacyKeys()) {
       state.openTable(ConvertedKeys.TABLE_NAME);
     }
     if (convertsKeys) {

@@ -5,8 +5,7 @@ import dev.ebb.api.Stage;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Schema;
 import dev.ebb.api.compat.DocumentOutline;
-import dev.ebb.api.compat.ReplayRules;
-import dev.ebb.api.compat.Revision;
+import dev.ebb.api.compat.FirstRelease;
 import dev.ebb.runtime.graph.Edge;
 import dev.ebb.runtime.graph.StageGraph;
 import dev.ebb.runtime.graph.Topology;
@@ -55,12 +54,12 @@ final class LegacyTimeCheck {
 
   /** Throws unless {@code key} finds the state that release 0.1.0 has kept for {@code record}. */
   void checkKey(Object record, Object key) {
-    if (ReplayRules.SINGLE_KEY_ENCODING.isActive() || !schemas.hasSkippedSecondRelease()) {
+    if (!schemas.hasSkippedSecondRelease()) {
       return;
     }
     try {
       Object legacyKey =
-          Revision.V1.call(
+          FirstRelease.emulate(
               () ->
                   Objects.requireNonNull(edge.input().keySelector())
                       .apply(copyValue(edge.input().codec(), record)));
@@ -84,7 +83,7 @@ final class LegacyTimeCheck {
   }
 
   private byte[] encodeInUtc(Object key) {
-    return keyCodec.toByteArray(Revision.V1.call(() -> copyValue(keyCodec, key)));
+    return keyCodec.toByteArray(FirstRelease.emulate(() -> copyValue(keyCodec, key)));
   }
 
   private static Object copyValue(Codec<Object> codec, Object value) {

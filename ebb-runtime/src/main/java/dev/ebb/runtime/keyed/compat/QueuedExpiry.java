@@ -8,7 +8,6 @@ import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.DecodingException;
 import dev.ebb.api.codec.Encoder;
-import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.runtime.keyed.AccessHistory;
 import dev.ebb.runtime.keyed.BatchKeys;
 import dev.ebb.runtime.keyed.DeadlineQueue;
@@ -214,9 +213,7 @@ public final class QueuedExpiry implements DeadlineQueue {
     }
     return (encodedName, isPresent, write) -> {
       var entry = new Entry(table.getNumber(), Bytes.wrap(encodedName));
-      if (!ReplayRules.UNREPAIRED_DEADLINES.isActive()
-          && selectDeadline(entry).getRaw() != null
-          && !isPresent.getAsBoolean()) {
+      if (selectDeadline(entry).getRaw() != null && !isPresent.getAsBoolean()) {
         selectDeadline(entry).remove();
       }
       write.run();

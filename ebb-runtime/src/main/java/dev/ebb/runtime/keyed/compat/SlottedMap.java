@@ -5,7 +5,6 @@ import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
-import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.runtime.keyed.IndexedMap;
 import dev.ebb.runtime.keyed.KeyedTable;
 import dev.ebb.runtime.keyed.StateExpiry;
@@ -65,10 +64,7 @@ public final class SlottedMap<M, V> implements IndexedMap<M, V> {
 
   @Override
   public void put(M mapKey, V value) {
-    Mapping<?> previous =
-        ReplayRules.DECODED_UNREAD_ENTRIES.isActive()
-            ? findMapping(mapKey, mappingCodec)
-            : findMapping(mapKey, RAW_MAPPING_CODEC);
+    Mapping<?> previous = findMapping(mapKey, RAW_MAPPING_CODEC);
     int slot = previous == null ? size() : previous.slot;
     selectMapping(mapKey).put(mappingCodec, new Mapping<>(slot, value));
     if (previous == null) {
@@ -81,28 +77,28 @@ public final class SlottedMap<M, V> implements IndexedMap<M, V> {
   public void remove(M mapKey) {
     table.countElementRead();
     try {
-      if (ReplayRules.DECODED_UNREAD_ENTRIES.isActive()) {
-        removeMapping(mapKey, keyCodec, mappingCodec);
-      } else {
-        removeMapping(mapKey, StateExpiry.REMAINING_BYTES, RAW_MAPPING_CODEC);
-      }
+      removeMapping(mapKey);
     } catch (StateUnavailableException e) {
       requestWindow(e);
       throw e;
     }
   }
 
-  private <N, T> void removeMapping(M mapKey, Codec<N> nameCodec, Codec<Mapping<T>> codec) {
-    Mapping<T> removed = selectMapping(mapKey).get(codec);
+  private void removeMapping(M mapKey) {
+    Codec<Bytes> nameCodec = StateExpiry.REMAINING_BYTES;
+    Mapping<Bytes> removed = selectMapping(mapKey).get(RAW_MAPPING_CODEC);
     if (removed == null) {
       return;
     }
     recentSlot = removed.slot;
     int lastSlot = size() - 1;
     if (removed.slot != lastSlot) {
-      N lastKey = selectSlot(lastSlot).getExisting(nameCodec);
-      T lastValue = table.select(MAPPINGS, nameCodec, lastKey).getExisting(codec).value;
-      table.select(MAPPINGS, nameCodec, lastKey).put(codec, new Mapping<>(removed.slot, lastValue));
+      Bytes lastKey = selectSlot(lastSlot).getExisting(nameCodec);
+      Bytes lastValue =
+          table.select(MAPPINGS, nameCodec, lastKey).getExisting(RAW_MAPPING_CODEC).value;
+      table
+          .select(MAPPINGS, nameCodec, lastKey)
+          .put(RAW_MAPPING_CODEC, new Mapping<>(removed.slot, lastValue));
       selectSlot(removed.slot).put(nameCodec, lastKey);
     }
     selectMapping(mapKey).remove();
@@ -150,13 +146,8 @@ public final class SlottedMap<M, V> implements IndexedMap<M, V> {
 
   @Override
   public void clear() {
-    Codec<?> nameCodec =
-        ReplayRules.DECODED_UNREAD_ENTRIES.isActive() ? keyCodec : StateExpiry.REMAINING_BYTES;
-    removeMappings(nameCodec);
-  }
-
-  private <N> void removeMappings(Codec<N> nameCodec) {
-    List<N> keys = listKeys(nameCodec);
+    Codec<Bytes> nameCodec = StateExpiry.REMAINING_BYTES;
+    List<Bytes> keys = listKeys(nameCodec);
     for (int slot = 0; slot < keys.size(); slot++) {
       table.select(MAPPINGS, nameCodec, keys.get(slot)).remove();
       selectSlot(slot).remove();

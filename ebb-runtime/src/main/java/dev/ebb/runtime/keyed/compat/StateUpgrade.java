@@ -7,7 +7,6 @@ import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.api.compat.LegacyForm;
-import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.cluster.metadata.Layout;
 import dev.ebb.runtime.graph.Edge;
 import dev.ebb.runtime.graph.Topology;
@@ -188,7 +187,6 @@ public final class StateUpgrade {
   /** Throws before a record of {@code stageName} would miss some of the state of {@code key}. */
   public void checkRecordKey(String stageName, Object key) {
     if (stopsAtSplitKey
-        && !ReplayRules.SINGLE_KEY_ENCODING.isActive()
         && keyForm instanceof LegacyKeys legacy
         && legacy.hasUnreachableState(key)) {
       throw new ChangedKeyError(
@@ -257,9 +255,7 @@ public final class StateUpgrade {
   private boolean runStep(DeadlineQueue expiry) {
     if (rewrite != null && rewrite.hasWork()) {
       rewrite.runStep(expiry);
-    } else if (expiryRepair != null
-        && expiryRepair.hasWork()
-        && !ReplayRules.UNREPAIRED_DEADLINES.isActive()) {
+    } else if (expiryRepair != null && expiryRepair.hasWork()) {
       expiryRepair.runStep(expiry);
     } else {
       return false;

@@ -10,7 +10,6 @@ import dev.ebb.api.codec.Schema.RecordOf;
 import dev.ebb.api.codec.Schema.UnionOf;
 import dev.ebb.api.compat.DocumentOutline;
 import dev.ebb.api.compat.DocumentOutline.Part;
-import dev.ebb.api.compat.ReplayRules;
 import dev.ebb.runtime.schema.Change;
 import dev.ebb.runtime.schema.Change.Severity;
 import dev.ebb.runtime.schema.ClassCatalog;
@@ -245,8 +244,9 @@ public final class OutlineComparison {
       return;
     }
     for (Node added : later) {
-      boolean mayReplace = !ReplayRules.FIXED_FIELD_TYPES.isActive() && !added.isVariant();
-      if ((mayReplace || added.part.type().equals(removed.part.type()) || removed.readsFrom(added))
+      if ((!added.isVariant()
+              || added.part.type().equals(removed.part.type())
+              || removed.readsFrom(added))
           && earlier.stream().noneMatch(added::readsFrom)) {
         addReplacement(
             Severity.LOSSY,
