@@ -24,6 +24,22 @@ Up to ten members, the ring stays in the order of the ids. Any three of those sp
 
 `--zone ZONE/MACHINE` already spread over whatever the second part named, but then nothing named the machines of containers. A third part costs no stored format, since the name was always kept whole.
 
+## Zones
+
+A segment had one replica in each of three zones, so every logged byte crossed between zones twice. At AWS's list prices that was $43 of a real day's bill, against $15 for the workers.
+One remote copy survives the loss of any zone too, since a seal needs only one replica that has not restarted. So the third copy now stays in the writer's zone, on another rack and machine if there is one.
+
+| | Three zones | Two zones |
+| --- | --- | --- |
+| Remote copies of an entry | 2 | 1 |
+| Any two machines, or any one zone, are lost | Nothing is lost. | Nothing is lost. |
+| A zone is lost, and a further machine before the seals end | Nothing is lost. | A log whose only remote copy was there is lost. |
+
+Sending one copy across and forwarding it within the remote zone saves the same bytes, but adds a hop to every commit, and has the same last row. With one node per zone, nothing changes.
+
+`FailureDetectionTest` then missed its 2.5 s for a zone that is cut off. The one remaining replica must be copied before the seal, and the sealer spent one poll of 100 ms on waiting for a second response, and another on finding a target.
+It now copies at once if all silent replicas are fenced.
+
 ## Standbys
 
 A task whose standby is lost with it restarts from its checkpoint. Holders were a random sample of the chain's hosts, so a lost tenth of the cluster took a tenth of its tasks' standbys, and all of those of a small chain on adjacent workers.

@@ -158,27 +158,43 @@ public final class Placement {
         .flatMap(replica -> Stream.ofNullable(membersByIncarnation.get(replica)));
   }
 
-  /** Ranks, worst first: only preemptible nodes, a shared zone, rack or host, a non-worker. */
-  private static int computePenalty(NodeDescriptor candidate, List<Member> chosen) {
+  /**
+   * Ranks, worst first: only preemptible nodes, only one zone, a shared rack, a shared host, a
+   * non-worker, and a second copy outside the writer's zone.
+   */
+  private int computePenalty(NodeDescriptor candidate, List<Member> chosen) {
     int penalty =
-        computeZonePenalty(candidate.getZoneName(), chosen) + (candidate.isWorker() ? 0 : 1);
+        computeZonePenalty(candidate.getZoneName(), chosen) + (candidate.isWorker() ? 0 : 2);
     if (candidate.isPreemptible()
         && !chosen.isEmpty()
         && chosen.stream().allMatch(Placement::isPreemptible)) {
       penalty += 128;
     }
     for (Member member : chosen) {
-      penalty += member.descriptor().getRackName().equals(candidate.getRackName()) ? 8 : 0;
-      penalty += member.descriptor().getMachineName().equals(candidate.getMachineName()) ? 2 : 0;
+      penalty += member.descriptor().getRackName().equals(candidate.getRackName()) ? 16 : 0;
+      penalty += member.descriptor().getMachineName().equals(candidate.getMachineName()) ? 4 : 0;
     }
     return penalty;
   }
 
-  private static int computeZonePenalty(String zone, List<Member> chosen) {
-    int penalty = 0;
-    for (Member member : chosen) {
-      penalty += member.descriptor().getZoneName().equals(zone) ? 32 : 0;
+  /**
+   * Two zones survive the loss of either, and a third would double the traffic between them: see
+   * journal/decisions/replica-placement.md.
+   */
+  private int computeZonePenalty(String zone, List<Member> chosen) {
+    if (chosen.isEmpty()) {
+      return 0;
     }
-    return penalty;
+    int inZoneCount = 0;
+    boolean hasRemoteCopy = false;
+    for (Member member : chosen) {
+      String memberZone = member.descriptor().getZoneName();
+      inZoneCount += memberZone.equals(zone) ? 1 : 0;
+      hasRemoteCopy |= !memberZone.equals(getOriginZone());
+    }
+    if (inZoneCount == chosen.size()) {
+      return 64;
+    }
+    return hasRemoteCopy && !zone.equals(getOriginZone()) ? 1 : 0;
   }
 }

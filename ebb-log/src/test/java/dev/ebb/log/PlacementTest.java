@@ -32,11 +32,19 @@ class PlacementTest {
     for (Member origin : members) {
       List<Member> chosen = chooseReplicas(members, origin);
       assertThat(chosen).startsWith(origin);
-      assertThat(chosen).extracting(member -> member.descriptor().zone()).doesNotHaveDuplicates();
+      assertThat(chosen)
+          .filteredOn(member -> !member.descriptor().zone().equals(origin.descriptor().zone()))
+          .hasSize(1);
+      assertThat(chosen)
+          .extracting(member -> member.descriptor().getMachineName())
+          .doesNotHaveDuplicates();
       chosen.forEach(member -> copyCounts.merge(member, 1, Integer::sum));
     }
 
     assertThat(copyCounts.values()).containsOnly(3);
+    assertThat(listReplicaSets(members))
+        .allMatch(
+            set -> set.stream().map(member -> member.descriptor().zone()).distinct().count() == 2);
   }
 
   @ParameterizedTest
@@ -113,7 +121,7 @@ class PlacementTest {
           chooseReplicas(members, origin).stream().map(each -> each.descriptor().zone()).toList();
       assertThat(domains).hasSize(3).doesNotHaveDuplicates();
       assertThat(domains.stream().map(domain -> domain.split("/")[0]).distinct())
-          .hasSize(zoneCount);
+          .hasSize(Math.min(zoneCount, 2));
     }
   }
 

@@ -39,9 +39,11 @@ class ZoneOutageTest {
         .isNotEmpty()
         .allSatisfy(
             segment ->
-                assertThat(segment.replicas())
-                    .map(replica -> cluster.getNode(replica.node()).getZone())
-                    .doesNotHaveDuplicates());
+                assertThat(
+                        segment.replicas().stream()
+                            .map(replica -> cluster.getNode(replica.node()).getZone())
+                            .distinct())
+                    .hasSize(2));
 
     String zone = "zone-" + zoneIndex;
     List<SimulatedNode> inside = cluster.listNodes(node -> node.getZone().equals(zone));

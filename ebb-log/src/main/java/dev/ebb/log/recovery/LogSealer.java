@@ -133,8 +133,7 @@ final class LogSealer implements AutoCloseable {
         });
   }
 
-  /** Only a poll {@code mayCopy}, since a second response usually makes a copy unnecessary. */
-  private void evaluate(boolean mayCopy) {
+  private void evaluate(boolean isPoll) {
     if (isStopped) {
       return;
     }
@@ -157,7 +156,8 @@ final class LogSealer implements AutoCloseable {
                 + (holders.isEmpty()
                     ? " is corrupt in every copy"
                     : " is complete only on " + holders));
-        if (mayCopy) {
+        // A second response usually makes a copy unnecessary.
+        if (isPoll || !expectsResponse(segment)) {
           copySegment(segment, extent, listSources(segment, holders));
         }
       }
@@ -166,6 +166,13 @@ final class LogSealer implements AutoCloseable {
     if (waitReasons.isEmpty()) {
       submitSeal(closedSegments);
     }
+  }
+
+  private boolean expectsResponse(Segment segment) {
+    return segment.replicas().stream()
+        .anyMatch(
+            replica ->
+                !responses.containsKey(replica.node()) && !Members.isFenced(metadata, replica));
   }
 
   private List<Incarnation> listHolders(Segment segment, Segment.Extent extent) {
