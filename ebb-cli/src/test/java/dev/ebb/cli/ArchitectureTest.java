@@ -19,7 +19,6 @@ import dev.ebb.api.codec.Codec;
 import dev.ebb.api.compat.LegacyForm;
 import dev.ebb.api.compat.Revision;
 import dev.ebb.worker.task.Task;
-import dev.ebb.worker.task.TaskServices;
 import java.net.Socket;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -51,22 +50,12 @@ class ArchitectureTest {
         .check(CLASSES);
   }
 
-  @Test
-  void sharedServicesOfTasksKnowNoConcreteTask() {
-    noClasses()
-        .that()
-        .belongToAnyOf(TaskServices.class)
-        .should()
-        .transitivelyDependOnClassesThat(belongToAnyOf(Task.class))
-        .check(CLASSES);
-  }
-
   @ParameterizedTest
-  @ValueSource(strings = {"Admission", "Ingress", "SliceIntake", "TableFlusher", "TaskCalls"})
-  void inputPathKnowsNoConcreteTask(String className) {
+  @ValueSource(strings = {"commit", "context", "execution", "ingress", "output", "scheduler"})
+  void partsOfATaskKnowNoConcreteTask(String packageName) {
     noClasses()
         .that()
-        .haveFullyQualifiedName(Task.class.getPackageName() + "." + className)
+        .resideInAPackage("dev.ebb.worker." + packageName)
         .should()
         .transitivelyDependOnClassesThat(belongToAnyOf(Task.class))
         .check(CLASSES);

@@ -3,7 +3,7 @@ package dev.ebb.worker;
 import dev.ebb.cluster.control.TaskReport;
 import dev.ebb.cluster.control.WorkerReport;
 import dev.ebb.cluster.io.EventLoop;
-import dev.ebb.worker.task.RunningTasks;
+import dev.ebb.worker.scheduler.RunningTasks;
 import java.time.Duration;
 import java.util.SplittableRandom;
 

@@ -44,7 +44,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** After each kind of large work in all tasks, a worker keeps only what its budgets allow. */
 class RetainedMemoryTest {
   private static final int SHARD_COUNT = 24;
-  private static final String SAMPLE_CLASS_NAME = "dev.ebb.worker.task.SampleBudget$Slot";
+  private static final String SAMPLE_CLASS_NAME = "dev.ebb.worker.memory.SampleBudget$Slot";
   private static final String LARGE_TEXT = "x".repeat(600 << 10);
   private static final String LONG_KEY = "x".repeat(30 << 10);
   private static final ValueState.Descriptor<String> VALUE =

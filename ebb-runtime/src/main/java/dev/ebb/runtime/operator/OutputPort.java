@@ -7,7 +7,6 @@ import dev.ebb.api.codec.Schema;
 import dev.ebb.api.codec.SinkEncoding;
 import dev.ebb.runtime.keyed.BatchKeys;
 import dev.ebb.runtime.packing.BatchPacker;
-import dev.ebb.runtime.packing.compat.EarlierBatches;
 import dev.ebb.runtime.schema.Schemas;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -215,11 +214,8 @@ final class OutputPort {
     int previousCount = size;
     Consumer<Object> consumer =
         record -> add(record, BatchKeys.NO_KEY, nextPosition.getAsLong(), 0);
-    long header = decoder.readVarLong();
-    if (header == BATCH_HEADER) {
+    if (decoder.readVarLong() == BATCH_HEADER) {
       getPacker().readBatch(decoder, consumer);
-    } else if (header != 0) {
-      EarlierBatches.readBatch(header, decoder, routers.getFirst().getCodec(), consumer);
     }
     return size - previousCount;
   }

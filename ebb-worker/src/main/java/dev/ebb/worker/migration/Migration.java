@@ -2,12 +2,12 @@ package dev.ebb.worker.migration;
 
 import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.metadata.Command;
+import dev.ebb.worker.commit.GroupCommit;
 import dev.ebb.worker.format.TaskSnapshot;
 import dev.ebb.worker.ownership.OwnedTask;
 import dev.ebb.worker.ownership.TaskTable;
 import dev.ebb.worker.ownership.WorkerServices;
 import dev.ebb.worker.standby.StandbyFeed;
-import dev.ebb.worker.task.GroupCommit;
 import dev.ebb.worker.task.Task;
 import java.time.Duration;
 import java.util.List;

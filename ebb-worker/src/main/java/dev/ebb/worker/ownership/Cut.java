@@ -2,8 +2,8 @@ package dev.ebb.worker.ownership;
 
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.metadata.LogRange;
+import dev.ebb.worker.commit.GroupCommit;
 import dev.ebb.worker.format.TaskSnapshot;
-import dev.ebb.worker.task.GroupCommit;
 import java.util.List;
 
 /**

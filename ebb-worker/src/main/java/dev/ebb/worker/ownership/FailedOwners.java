@@ -4,7 +4,7 @@ import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.control.EchoProbe;
 import dev.ebb.cluster.metadata.Member;
-import dev.ebb.worker.task.PreviousOwners;
+import dev.ebb.worker.ingress.PreviousOwners;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;

@@ -3,7 +3,7 @@ package dev.ebb.worker.ownership;
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.metadata.Ownership;
 import dev.ebb.state.TaskStore;
-import dev.ebb.worker.task.TransientState;
+import dev.ebb.worker.ingress.TransientState;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 

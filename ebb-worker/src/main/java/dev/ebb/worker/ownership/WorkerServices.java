@@ -6,7 +6,7 @@ import dev.ebb.cluster.control.ControlPlane;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.Network;
 import dev.ebb.state.engine.StateEngine;
-import dev.ebb.worker.task.TaskServices;
+import dev.ebb.worker.context.TaskServices;
 
 /** What acquiring a task or giving one up needs, beyond what running it needs. */
 public record WorkerServices(

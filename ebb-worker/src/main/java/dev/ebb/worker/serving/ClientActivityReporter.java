@@ -10,7 +10,7 @@ import dev.ebb.cluster.io.AlignedTimer;
 import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.runtime.eventtime.ProducerTracker;
-import dev.ebb.worker.task.ClientOutage;
+import dev.ebb.worker.context.ClientOutage;
 import dev.ebb.worker.topic.ClientObserver;
 import dev.ebb.worker.trace.Tracer;
 import java.time.Duration;

@@ -3,7 +3,7 @@ package dev.ebb.worker.serving;
 import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.state.StateUnavailableException;
-import dev.ebb.worker.task.GroupCommit;
+import dev.ebb.worker.commit.GroupCommit;
 import dev.ebb.worker.task.Task;
 import java.time.Duration;
 import java.util.ArrayDeque;

@@ -1,10 +1,10 @@
 package dev.ebb.worker.standby;
 
 import dev.ebb.cluster.io.EventLoop;
+import dev.ebb.worker.commit.GroupCommit;
+import dev.ebb.worker.context.TaskServices;
 import dev.ebb.worker.ownership.Cut;
-import dev.ebb.worker.task.GroupCommit;
 import dev.ebb.worker.task.Task;
-import dev.ebb.worker.task.TaskServices;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;

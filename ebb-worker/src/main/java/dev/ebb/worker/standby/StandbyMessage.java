@@ -5,11 +5,11 @@ import dev.ebb.cluster.Address;
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.control.Route;
 import dev.ebb.cluster.io.Protocol;
+import dev.ebb.worker.execution.BlockSample;
 import dev.ebb.worker.external.ExternalValueCache.KnownValue;
+import dev.ebb.worker.ingress.TransientState;
 import dev.ebb.worker.ownership.Checkpoint;
 import dev.ebb.worker.ownership.Cut;
-import dev.ebb.worker.task.BlockSample;
-import dev.ebb.worker.task.TransientState;
 
 /**
  * The messages from an owner to the worker with some of its standbys, and the answers. One

@@ -12,19 +12,41 @@ import dev.ebb.runtime.operator.CallGuard;
 import dev.ebb.runtime.operator.ChainExecutor;
 import dev.ebb.state.TaskStore;
 import dev.ebb.worker.changelog.ChangelogRecorder;
+import dev.ebb.worker.context.TaskLifecycle;
+import dev.ebb.worker.context.TaskLifecycle.Phase;
+import dev.ebb.worker.context.TaskServices;
+import dev.ebb.worker.execution.BlockSample;
+import dev.ebb.worker.execution.ExecutorBinding;
+import dev.ebb.worker.execution.Replay;
+import dev.ebb.worker.execution.TaskCalls;
 import dev.ebb.worker.external.TaskExternalValues;
 import dev.ebb.worker.format.Block;
 import dev.ebb.worker.format.Input;
 import dev.ebb.worker.format.LogRecord;
 import dev.ebb.worker.format.TaskSnapshot;
 import dev.ebb.worker.forwarding.Forwarder;
+import dev.ebb.worker.ingress.Admission;
+import dev.ebb.worker.ingress.AdmittingTask;
+import dev.ebb.worker.ingress.Ingress;
+import dev.ebb.worker.ingress.InputSpill;
+import dev.ebb.worker.ingress.PreviousOwners;
+import dev.ebb.worker.ingress.RowRequestInputs;
+import dev.ebb.worker.ingress.SliceIntake;
+import dev.ebb.worker.ingress.SpillKeyCheck;
+import dev.ebb.worker.ingress.StallTracker;
+import dev.ebb.worker.ingress.StoredProducers;
+import dev.ebb.worker.ingress.TableFlusher;
+import dev.ebb.worker.ingress.TransientState;
 import dev.ebb.worker.input.BacklogLimit;
 import dev.ebb.worker.input.Inbox;
 import dev.ebb.worker.input.InputPositions;
 import dev.ebb.worker.input.ProducerTable;
+import dev.ebb.worker.memory.TaskQueues;
 import dev.ebb.worker.output.Outbox;
 import dev.ebb.worker.output.OutputPartition;
-import dev.ebb.worker.task.TaskLifecycle.Phase;
+import dev.ebb.worker.output.TaskOutputs;
+import dev.ebb.worker.output.TaskWatermarks;
+import dev.ebb.worker.output.WatermarkPublisher;
 import dev.ebb.worker.topic.ProduceResult;
 import dev.ebb.worker.topic.ProducerBatch;
 import dev.ebb.worker.trace.TaskTracer;
@@ -37,7 +59,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One shard of one chain on its owner: a deterministic state machine over its blocks. Inputs are
- * admitted by sequence number, processed, and logged by the {@link GroupCommit}. What they cause
+ * admitted by sequence number, processed, and logged by the {@code GroupCommit}. What they cause
  * leaves once they are durable, because a replay would then cause the same, or notice.
  */
 public final class Task implements AdmittingTask {
@@ -121,7 +143,17 @@ public final class Task implements AdmittingTask {
             outbox,
             () -> isServing() && !isHalted(),
             this::scheduleIfRunnable);
-    outputs = new TaskOutputs(id, services, tracer, state, outbox, snapshot);
+    outputs =
+        new TaskOutputs(
+            id,
+            services.loop(),
+            services.versions(),
+            services.metrics(),
+            services.tracer(),
+            tracer,
+            state,
+            outbox,
+            snapshot);
     changelog = new ChangelogRecorder(state, outputs);
     callGuard = new CallGuard(services.loop()::runOnLargeStack);
     externalValues = services.externalValues().createTaskView();

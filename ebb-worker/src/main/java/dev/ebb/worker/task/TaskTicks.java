@@ -1,5 +1,6 @@
 package dev.ebb.worker.task;
 
+import dev.ebb.worker.context.TaskServices;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,7 +1,4 @@
-/**
- * A task as a state machine over its logged inputs: admission, group commit, processing and the
- * outbox.
- */
+/** A task as a state machine over its logged inputs. */
 @NullMarked
 package dev.ebb.worker.task;
 

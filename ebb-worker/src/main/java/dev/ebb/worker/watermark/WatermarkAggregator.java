@@ -5,7 +5,7 @@ import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.io.Connection;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.Receiver;
-import dev.ebb.worker.task.PublishedWatermarks;
+import dev.ebb.worker.output.PublishedWatermarks;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;

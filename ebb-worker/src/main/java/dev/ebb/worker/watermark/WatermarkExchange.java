@@ -11,7 +11,7 @@ import dev.ebb.cluster.metadata.Member;
 import dev.ebb.deploy.PipelineVersions;
 import dev.ebb.runtime.graph.Topology;
 import dev.ebb.runtime.watermark.WatermarkSummary;
-import dev.ebb.worker.task.PublishedWatermarks;
+import dev.ebb.worker.output.PublishedWatermarks;
 import dev.ebb.worker.task.Task;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.HashMap;

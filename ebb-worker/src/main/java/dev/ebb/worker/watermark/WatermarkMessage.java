@@ -4,7 +4,7 @@ import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.io.Protocol;
 import dev.ebb.runtime.watermark.WatermarkSummary;
-import dev.ebb.worker.task.PublishedWatermarks;
+import dev.ebb.worker.output.PublishedWatermarks;
 import java.time.Duration;
 import java.util.List;
 

@@ -7,7 +7,7 @@ import dev.ebb.cluster.control.CpuTime;
 import dev.ebb.cluster.io.Network;
 import dev.ebb.simulation.Machine;
 import dev.ebb.simulation.Simulation;
-import dev.ebb.worker.task.WorkerMetrics;
+import dev.ebb.worker.metrics.WorkerMetrics;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;

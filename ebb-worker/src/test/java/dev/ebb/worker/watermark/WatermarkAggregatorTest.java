@@ -13,7 +13,7 @@ import dev.ebb.runtime.watermark.WatermarkRange;
 import dev.ebb.runtime.watermark.WatermarkReport;
 import dev.ebb.simulation.Machine;
 import dev.ebb.simulation.Simulation;
-import dev.ebb.worker.task.PublishedWatermarks;
+import dev.ebb.worker.output.PublishedWatermarks;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;

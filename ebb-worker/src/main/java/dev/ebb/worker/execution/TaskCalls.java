@@ -1,0 +1,161 @@
+package dev.ebb.worker.execution;
+
+import dev.ebb.cluster.TaskId;
+import dev.ebb.cluster.io.Cancellable;
+import dev.ebb.cluster.io.EventLoop;
+import dev.ebb.runtime.async.CallDispatcher;
+import dev.ebb.runtime.operator.CallQueue;
+import dev.ebb.state.StateUnavailableException;
+import dev.ebb.state.TaskStore;
+import dev.ebb.worker.calls.HolderPolls;
+import dev.ebb.worker.calls.OverdueCallRegistry;
+import dev.ebb.worker.context.TaskLifecycle;
+import dev.ebb.worker.context.TaskServices;
+import dev.ebb.worker.format.Input;
+import dev.ebb.worker.input.Inbox;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes the outside calls of a running task, for records that are durable. A task that replays, a
+ * standby and a warm-up therefore make none.
+ */
+public final class TaskCalls {
+  private final TaskLifecycle lifecycle;
+  private final Inbox inbox;
+  private final TaskStore store;
+  private final EventLoop loop;
+  private final ExecutorBinding binding;
+  private final boolean isEnabled;
+  private final TaskId task;
+  private final OverdueCallRegistry registry;
+  private final CallDispatcher dispatcher;
+  private final AtomicBoolean isAdvanceQueued = new AtomicBoolean();
+  private @Nullable Cancellable timeoutTimer;
+  private @Nullable HolderPolls holderPolls;
+  private boolean isWaitingForStore;
+
+  public TaskCalls(
+      TaskId task,
+      TaskServices services,
+      TaskLifecycle lifecycle,
+      Inbox inbox,
+      TaskStore store,
+      ExecutorBinding binding) {
+    this.lifecycle = lifecycle;
+    this.inbox = inbox;
+    this.store = store;
+    this.binding = binding;
+    loop = services.loop();
+    isEnabled = services.mayCallServices();
+    this.task = task;
+    registry = services.overdueCalls();
+    dispatcher =
+        new CallDispatcher(
+            this::runOffLoop,
+            this::queueAdvance,
+            registry.getCalls(task),
+            services.limits().getCallBudget());
+  }
+
+  /** Starts the calls that can start, and collects the results. */
+  public void advance() {
+    List<? extends CallQueue> queues = binding.findCallQueues();
+    if (!isEnabled || queues == null || !lifecycle.isRunning()) {
+      return;
+    }
+    dispatcher.setQueues(queues);
+    if (queues.isEmpty() || isWaitingForStore) {
+      return;
+    }
+    if (holderPolls == null) {
+      holderPolls = registry.pollHolders(task, this::queueAdvance);
+    }
+    if (holderPolls.isAwaitingAnswers()) {
+      return;
+    }
+    try {
+      dispatcher.advance(inbox.getReleasedEndNumber(), getNowMs());
+    } catch (StateUnavailableException _) {
+      isWaitingForStore = true;
+      store.whenReadsComplete(this::continueAfterReads);
+    }
+    long timeoutMs = dispatcher.getNextTimeoutMs();
+    if (timeoutTimer == null && timeoutMs != Long.MAX_VALUE) {
+      timeoutTimer = loop.schedule(Duration.ofMillis(timeoutMs - getNowMs()), this::handleTimeout);
+    }
+  }
+
+  /** Returns whether the chain has a stage that makes calls. */
+  public boolean hasQueues() {
+    List<? extends CallQueue> queues = binding.findCallQueues();
+    return queues != null && !queues.isEmpty();
+  }
+
+  public boolean hasResults() {
+    return dispatcher.hasResults();
+  }
+
+  /** Returns inputs for the block that is being opened. */
+  public List<Input> takeResults() {
+    return hasResults() ? List.of(Input.CallsEnded.of(dispatcher.takeResults())) : List.of();
+  }
+
+  /** Returns whether the task must admit no input. Its results need no admission. */
+  public boolean isBacklogged() {
+    return dispatcher.findBackloggedStage() != null;
+  }
+
+  public Optional<String> describeWait() {
+    return Optional.ofNullable(dispatcher.findBackloggedStage())
+        .map("its input waits for the calls of stage '%s'"::formatted);
+  }
+
+  public void close() {
+    dispatcher.cancelCalls();
+    if (holderPolls != null) {
+      holderPolls.close();
+    }
+    if (timeoutTimer != null) {
+      timeoutTimer.cancel();
+    }
+  }
+
+  private void continueAfterReads() {
+    isWaitingForStore = false;
+    advance();
+  }
+
+  private void handleTimeout() {
+    timeoutTimer = null;
+    advance();
+  }
+
+  /** Any thread may call it. */
+  private void queueAdvance() {
+    if (!isAdvanceQueued.getAndSet(true)) {
+      loop.execute(
+          () -> {
+            isAdvanceQueued.set(false);
+            advance();
+          });
+    }
+  }
+
+  private void runOffLoop(Runnable action) {
+    loop.whenSucceeded(
+        loop.offload(
+            () -> {
+              action.run();
+              return true;
+            }),
+        _ -> {});
+  }
+
+  private long getNowMs() {
+    return Duration.ofNanos(loop.getNanoTime()).toMillis();
+  }
+}

@@ -1,0 +1,159 @@
+package dev.ebb.worker.ingress;
+
+import dev.ebb.runtime.graph.Speculation;
+import dev.ebb.runtime.graph.Topology;
+import dev.ebb.runtime.keyed.TaskState;
+import dev.ebb.runtime.operator.CallGuard;
+import dev.ebb.runtime.operator.ChainExecutor;
+import dev.ebb.runtime.operator.FirstKeyCheck;
+import dev.ebb.worker.context.TaskLifecycle;
+import dev.ebb.worker.context.TaskServices;
+import dev.ebb.worker.format.Block;
+import dev.ebb.worker.format.Input;
+import dev.ebb.worker.input.BlockReader;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells whether a halted source task may acknowledge a producer's batch that it only spills. It may
+ * if all first keys are its own, since any later record of those keys then queues behind the batch.
+ * See journal/decisions/spilling-a-stopped-task.md.
+ */
+public final class SpillKeyCheck {
+  enum Verdict {
+    PENDING,
+    OWN_KEYS,
+    REFUSED
+  }
+
+  private final AdmittingTask task;
+  private final TaskLifecycle lifecycle;
+  private final TaskState state;
+  private final CallGuard callGuard;
+  private final Predicate<Consumer<BooleanSupplier>> turnRunner;
+  private final TaskServices services;
+  private boolean isEnabled;
+  private @Nullable Job job;
+
+  /** {@code turnRunner} is {@code TaskScheduler#tryRunExtraTurn} for {@code task}. */
+  public SpillKeyCheck(
+      AdmittingTask task,
+      TaskServices services,
+      TaskLifecycle lifecycle,
+      TaskState state,
+      CallGuard callGuard,
+      Predicate<Consumer<BooleanSupplier>> turnRunner) {
+    this.lifecycle = lifecycle;
+    this.state = state;
+    this.callGuard = callGuard;
+    this.turnRunner = turnRunner;
+    this.task = task;
+    this.services = services;
+  }
+
+  /** Enable it only during a halt for a call that had a key, which the check never reaches. */
+  public void setEnabled(boolean isEnabled) {
+    this.isEnabled = isEnabled;
+    job = null;
+  }
+
+  /** Starts to check {@code input} unless that has begun. The task advances once it has ended. */
+  @SuppressWarnings("ReferenceEquality")
+  Verdict pollVerdict(Input.Produced input) {
+    if (job == null || job.input != input) {
+      Topology topology = findTopology();
+      job = topology == null ? null : new Job(input, topology);
+      if (job != null) {
+        job.scheduleTurn();
+      }
+    }
+    return job == null ? Verdict.REFUSED : job.verdict;
+  }
+
+  /** Releases the batch of the last verdict. */
+  void finishBatch() {
+    job = null;
+  }
+
+  /** Returns null if no batch can be checked. A search for a skipped call fails all others. */
+  private @Nullable Topology findTopology() {
+    if (!isEnabled || !lifecycle.isRunning() || !callGuard.listRecordsToSkip().isEmpty()) {
+      return null;
+    }
+    Topology topology = services.versions().findTopology(task.getVersion(), task.getCoreIndex());
+    return topology != null
+            && services.versions().mayCheckKeys(task.getVersion())
+            && FirstKeyCheck.supportsChain(task.getId(), topology)
+        ? topology
+        : null;
+  }
+
+  /** The check of one batch. It runs in the task's turns, so a failure is blamed on its call. */
+  private final class Job {
+    private final Input.Produced input;
+    private final Topology topology;
+    private final BlockReader reader;
+    private @Nullable FirstKeyCheck check;
+    private Verdict verdict = Verdict.PENDING;
+
+    Job(Input.Produced input, Topology topology) {
+      this.input = input;
+      this.topology = topology;
+      var block = new Block(task.getNextBlockNumber(), input.originTimeMs(), List.of(input));
+      reader = new BlockReader(block, services.batchDecoder());
+    }
+
+    void scheduleTurn() {
+      services.loop().schedule(Duration.ZERO, this::takeTurn);
+    }
+
+    private void takeTurn() {
+      if (!equals(job)) {
+        return;
+      }
+      if (!lifecycle.isRunning() || !turnRunner.test(this::runBatches)) {
+        verdict = Verdict.REFUSED;
+      }
+      if (verdict == Verdict.PENDING) {
+        scheduleTurn();
+      } else if (lifecycle.getPhase() != TaskLifecycle.Phase.CLOSED) {
+        task.advance();
+      }
+    }
+
+    private void runBatches(BooleanSupplier shouldYield) {
+      FirstKeyCheck current = check != null ? check : beginCheck();
+      ChainExecutor executor = current.getExecutor();
+      try (var _ = Speculation.begin(topology.graph())) {
+        while (verdict == Verdict.PENDING && executor.drain(shouldYield)) {
+          if (!current.hasOnlyOwnKeys()) {
+            verdict = Verdict.REFUSED;
+          } else if (reader.offerBatch(executor) == 0 && reader.isAtEnd()) {
+            verdict = Verdict.OWN_KEYS;
+          }
+        }
+      } finally {
+        if (topology.graph().hasAbandonedCall()) {
+          services.versions().disableKeyCheck(task.getVersion());
+        }
+      }
+      if (topology.graph().hasAbandonedCall()) {
+        throw new Speculation.AbandonedError();
+      }
+    }
+
+    private FirstKeyCheck beginCheck() {
+      check = new FirstKeyCheck(task.getId(), topology, state.createDetachedView());
+      ChainExecutor executor = check.getExecutor();
+      callGuard.beginBlock(/* loggedSkips= */ null);
+      executor.setCallGuard(callGuard);
+      executor.setExternalValues(services.externalValues());
+      executor.beginBlock(reader.getBlock().number(), reader.getBlock().timeMs());
+      return check;
+    }
+  }
+}
