@@ -23,8 +23,12 @@ public final class Cells {
    */
   public static int createHeader(int column, int contentLength) {
     Objects.checkIndex(column, MAX_COLUMN + 1);
-    Objects.checkIndex(contentLength, MAX_CONTENT_BYTES + 1);
-    return (column & 0xFF) | (column & 0x100) << 7 | contentLength << Byte.SIZE;
+    return addContentLength((column & 0xFF) | (column & 0x100) << 7, contentLength);
+  }
+
+  /** Like {@link #createHeader}, from the header of an empty cell. */
+  public static int addContentLength(int columnBits, int contentLength) {
+    return columnBits | Objects.checkIndex(contentLength, MAX_CONTENT_BYTES + 1) << Byte.SIZE;
   }
 
   public static int readHeader(byte[] row, int cell) {

@@ -15,6 +15,8 @@ public abstract class KeyBatch {
   public static final int MAX_LINK_COUNT = 7;
   public static final int NOT_CACHED = -1;
   public static final int NO_CELL = -2;
+  public static final int LONG_ROW = -3;
+  public static final int NOT_LINKED = -4;
 
   protected final TaskStore store;
   protected final KeyList keys = new KeyList();
@@ -23,13 +25,18 @@ public abstract class KeyBatch {
     this.store = store;
   }
 
-  /** Returns the list to add keys to. {@link #findAddedKeys} must precede an access to them. */
+  /** Returns the list to add keys to. */
   public final KeyList getKeys() {
     return keys;
   }
 
-  /** Looks up the keys added since the last call, and overlaps their waits for memory. */
-  public void findAddedKeys() {}
+  /** Returns false if {@link #findCell} and {@link #tryReadLinked} never succeed. */
+  public boolean hasAddresses() {
+    return false;
+  }
+
+  /** Looks up the keys in a range of reserved indexes, and overlaps their waits for memory. */
+  public void findKeys(int start, int end) {}
 
   /** Like {@link #openValue}, but returns {@link #NOT_CACHED} in place of a read. */
   public int tryOpenCachedValue(int index) {
@@ -44,18 +51,33 @@ public abstract class KeyBatch {
   public abstract int openValue(int index);
 
   /**
-   * Copies the rest of the {@linkplain Cells cell} of {@code column} that starts with {@code
-   * marker} to {@code target}, and returns its length or {@link #NO_CELL}. It returns {@link
-   * #NOT_CACHED} for a cell with another marker, and unless the value is a short, cached row.
+   * Returns the address of a {@linkplain Cells cell} for {@link dev.ebb.state.cache.NativeCells},
+   * which is valid until the next access to the store. It searches no index, so the result is
+   * {@link #NOT_CACHED} until the key at {@code index} has been found or opened. It may also be
+   * {@link #NO_CELL} or {@link #LONG_ROW}.
+   *
+   * @param columnBits the header of an empty cell of the column
    */
-  public int tryCopyCell(int index, int column, byte marker, byte[] target) {
+  public long findCell(int index, int columnBits) {
     return NOT_CACHED;
   }
 
-  /** Returns false unless the value is a short, cached row that has a cell with the same header. */
-  public boolean tryOverwriteCell(int index, Encoder cell) {
+  /**
+   * Lets the transaction overwrite a range within the cell that {@link #findCell} has just
+   * returned. If this returns false, the write needs {@link #replaceRange}.
+   */
+  public boolean tryPrepareOverwrite(int index, long address, int length) {
     return false;
   }
+
+  /** Undoes what has been written since the last {@link #tryPrepareOverwrite}. */
+  public void cancelOverwrite() {}
+
+  /**
+   * Commits a transaction whose only accesses were by address. {@link TaskStore#commit} must follow
+   * a series of these, to account for its memory.
+   */
+  public void commitOverwrites() {}
 
   /** Returns a byte of the open value. */
   public abstract byte getByte(int offset);
@@ -69,15 +91,30 @@ public abstract class KeyBatch {
    */
   public abstract void replaceRange(int offset, int length, Encoder content);
 
-  /** Loads what the link number {@code link} of each key refers to into the CPU's cache. */
+  /**
+   * Loads what the link number {@code link} of each key refers to into the CPU's cache. It also
+   * gives each key an entry with room for that link.
+   */
   public void prefetchLinks(int link) {}
 
   /**
    * Announces a read of {@code target} at {@code valueOffset}, and makes it that link of the key at
    * {@code index}. Returns false if the link has predicted another entry.
+   *
+   * @param tag see {@link #tryReadLinked}
    */
-  public boolean updateLink(int index, int link, Encoder target, int valueOffset) {
+  public boolean updateLink(int index, int link, int tag, Encoder target, int valueOffset) {
     return false;
+  }
+
+  /**
+   * Does {@link TaskStore#read} on the target of a link, or returns {@link #NOT_LINKED}. The link
+   * must have {@code tag}, and the target's key must end with {@code keySuffix}. Together with the
+   * key at {@code index}, the tag must determine the suffix's length and all bytes before it.
+   */
+  public int tryReadLinked(
+      int index, int link, int tag, Encoder keySuffix, int offset, byte[] target, int length) {
+    return NOT_LINKED;
   }
 
   /** Removes all keys. */

@@ -3,32 +3,49 @@ package dev.ebb.state;
 import dev.ebb.api.codec.Encoder;
 import java.util.Arrays;
 
-/** Encoded keys in one array, numbered in the order of their addition. A key may repeat. */
+/** Encoded keys in one array, each at an index that the caller chooses. A key may repeat. */
 public final class KeyList {
   private static final int MAX_RETAINED_BYTES = 16 << 10;
 
   private Encoder scratch = new Encoder();
   private Encoder content = new Encoder();
-  private int[] offsets = new int[2];
-  private int size;
+  private int contentEnd;
+  private int[] offsets = {};
+
+  /** 0 at an index without a key. */
+  private int[] lengths = {};
+
+  private int indexLimit;
+
+  /** Makes the indexes below {@code limit} available. */
+  public void reserveIndexes(int limit) {
+    if (limit > lengths.length) {
+      offsets = Arrays.copyOf(offsets, limit + limit / 2);
+      lengths = Arrays.copyOf(lengths, offsets.length);
+    }
+    indexLimit = Math.max(indexLimit, limit);
+  }
 
   /** Returns the encoder to write the next key to. Without {@link #finishKey}, that is dropped. */
   public Encoder beginKey() {
-    content.truncate(offsets[size]);
+    content.truncate(contentEnd);
     return content;
   }
 
-  /** Returns the index of the new key. */
-  public int finishKey() {
-    if (size + 1 == offsets.length) {
-      offsets = Arrays.copyOf(offsets, 2 * offsets.length);
-    }
-    offsets[size + 1] = content.getSize();
-    return size++;
+  /** Gives the new key, which must not be empty, the reserved {@code index}. */
+  public void finishKey(int index) {
+    offsets[index] = contentEnd;
+    lengths[index] = content.getSize() - contentEnd;
+    contentEnd = content.getSize();
   }
 
-  public int size() {
-    return size;
+  /** Returns the highest argument of {@link #reserveIndexes} since {@link #clear}. */
+  public int getIndexLimit() {
+    return indexLimit;
+  }
+
+  public boolean hasKey(int index) {
+    return index < indexLimit && lengths[index] != 0;
   }
 
   /** Returns the array that {@link #getOffset} refers to. */
@@ -40,8 +57,9 @@ public final class KeyList {
     return offsets[index];
   }
 
+  /** Returns 0 for a reserved index without a key. */
   public int getLength(int index) {
-    return offsets[index + 1] - offsets[index];
+    return lengths[index];
   }
 
   /** Returns the key at {@code index}, in an encoder that the next call reuses. */
@@ -56,6 +74,8 @@ public final class KeyList {
       content = new Encoder();
       scratch = new Encoder();
     }
-    size = 0;
+    Arrays.fill(lengths, 0, indexLimit, 0);
+    indexLimit = 0;
+    contentEnd = 0;
   }
 }

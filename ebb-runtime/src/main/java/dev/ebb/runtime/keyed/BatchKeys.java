@@ -25,7 +25,6 @@ public final class BatchKeys {
   public static final String ROW_TABLE = "values";
 
   private static final int INITIAL_CAPACITY = 16;
-  private static final int NO_ROW = -1;
   private static final Object[] EMPTY = {};
 
   private final TaskState state;
@@ -40,10 +39,7 @@ public final class BatchKeys {
   private final UseRate rowUses = new UseRate();
   private final Map<Integer, AccessHistory> historiesByTable = new HashMap<>();
 
-  /** The index in {@link #rowKeys} of each key, or {@link #NO_ROW}. */
-  private int[] rowIndexes = {};
-
-  /** The keys before this index have a row, unless their codec has failed. */
+  /** The keys before this index are in {@link #rowKeys}, unless their codec has failed. */
   private int indexedCount;
 
   private int linkCount;
@@ -69,7 +65,7 @@ public final class BatchKeys {
     rowTable = state.openTable(ROW_TABLE);
     rowBatch = state.getStore().createKeyBatch();
     rowKeys = rowBatch.getKeys();
-    rows = new ValueRows(state, rowBatch, form);
+    rows = new ValueRows(state, this, rowBatch);
   }
 
   /** Returns the index of the added key. */
@@ -77,7 +73,6 @@ public final class BatchKeys {
     if (size == keys.length) {
       grow();
     }
-    rowIndexes[size] = NO_ROW;
     keys[size] = key;
     return size++;
   }
@@ -94,10 +89,6 @@ public final class BatchKeys {
       keys = size > keys.length ? Arrays.copyOf(keys, 2 * size) : keys;
       System.arraycopy(added, 0, keys, firstIndex, added.length);
     }
-    if (keys.length > rowIndexes.length) {
-      rowIndexes = Arrays.copyOf(rowIndexes, keys.length);
-    }
-    Arrays.fill(rowIndexes, firstIndex, size, NO_ROW);
     return firstIndex;
   }
 
@@ -124,7 +115,7 @@ public final class BatchKeys {
   /** Drops the array too: a store into a new one skips most of the collector's write barrier. */
   public void clear() {
     rows.clearCursors();
-    if (rowKeys.size() > 0) {
+    if (rowKeys.getIndexLimit() > 0) {
       rowUses.addKeys(size);
     }
     rowBatch.clear();
@@ -139,7 +130,16 @@ public final class BatchKeys {
   /** Like {@link TaskStore#commit}, for a transaction that may have used a key's values. */
   public void commit() {
     transactionNumber++;
-    rows.commit(state.takeAccessFlag());
+    state.clearCommitFlag();
+    state.getStore().commit();
+  }
+
+  /**
+   * Commits a transaction that {@link TaskState#needsCommit} is false for. {@link #commit} must
+   * follow a series of these.
+   */
+  public void commitOverwrites() {
+    rowBatch.commitOverwrites();
   }
 
   /** Like {@link TaskStore#rollback}, for a transaction that may have used a key's values. */
@@ -157,7 +157,7 @@ public final class BatchKeys {
       countedTransactions = Arrays.copyOf(countedTransactions, table + 1);
     }
     elementReadCounts[table] = getElementReadCount(table) + 1;
-    countedTransactions[table] = transactionNumber;
+    countedTransactions[table] = getTransactionNumber();
   }
 
   /** Returns the count of the current transaction. */
@@ -167,6 +167,7 @@ public final class BatchKeys {
 
   /** Changes with each commit and rollback. */
   long getTransactionNumber() {
+    state.requireCommit(); // The lighter commit keeps the number.
     return transactionNumber;
   }
 
@@ -217,18 +218,30 @@ public final class BatchKeys {
   }
 
   public AccessHistory openHistory(int table) {
-    return historiesByTable.computeIfAbsent(table, _ -> new AccessHistory(this, rowBatch));
+    return historiesByTable.computeIfAbsent(
+        table, _ -> new AccessHistory(state, this, rowBatch, table));
   }
 
   int takeLinkNumber() {
     return linkCount++;
   }
 
-  /** Returns the index of the current key's row in {@link ValueRows}. */
-  int getRowIndex() {
+  int getCurrentIndex() {
+    return currentIndex;
+  }
+
+  /** Counts a use of the current key's row, and returns its index. It may not be looked up yet. */
+  int useRow() {
     rowUses.addUse();
-    int row = rowIndexes[currentIndex];
-    return row != NO_ROW ? row : indexRows();
+    return currentIndex;
+  }
+
+  /** Like {@link #useRow}, and makes sure that the row has been looked up. */
+  int openRow() {
+    if (!rowKeys.hasKey(currentIndex)) {
+      indexRows();
+    }
+    return useRow();
   }
 
   /** Looks up all rows for a hint, unless doing so earlier than a call could change a result. */
@@ -240,26 +253,29 @@ public final class BatchKeys {
   }
 
   /** Looks up the rows of all keys together if many will be used, and else the current one. */
-  private int indexRows() {
+  private void indexRows() {
     if (rowUses.isFrequent() || form.readsStore()) {
       indexAllRows();
     }
-    if (rowIndexes[currentIndex] == NO_ROW) {
+    if (!rowKeys.hasKey(currentIndex)) {
+      rowKeys.reserveIndexes(size);
       addRowKey(currentIndex);
-      rowBatch.findAddedKeys();
+      rowBatch.findKeys(currentIndex, currentIndex + 1);
     }
-    return rowIndexes[currentIndex];
   }
 
   private void indexAllRows() {
+    rowKeys.reserveIndexes(size);
+    int start = indexedCount;
     try {
       for (; indexedCount < size; indexedCount++) {
-        if (rowIndexes[indexedCount] == NO_ROW) {
+        if (!rowKeys.hasKey(indexedCount)) {
           tryAddRowKey(indexedCount);
         }
       }
     } finally {
-      rowBatch.findAddedKeys(); // The choice of a later key's encoding may have missed a read.
+      // The choice of a later key's encoding may have missed a read.
+      rowBatch.findKeys(start, indexedCount);
     }
   }
 
@@ -277,13 +293,10 @@ public final class BatchKeys {
     Encoder key = rowKeys.beginKey();
     key.writeVarLong(rowTable);
     entryCodec.encode(keys[index], key);
-    rowIndexes[index] = rowKeys.finishKey();
+    rowKeys.finishKey(index);
   }
 
   private void grow() {
     keys = Arrays.copyOf(keys, Math.max(2 * size, Math.max(previousSize, INITIAL_CAPACITY)));
-    if (keys.length > rowIndexes.length) {
-      rowIndexes = Arrays.copyOf(rowIndexes, keys.length);
-    }
   }
 }

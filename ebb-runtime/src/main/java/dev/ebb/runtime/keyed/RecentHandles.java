@@ -1,7 +1,8 @@
 package dev.ebb.runtime.keyed;
 
+import dev.ebb.api.state.BlobState;
+import dev.ebb.api.state.ValueState;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -11,25 +12,37 @@ import org.jspecify.annotations.Nullable;
 final class RecentHandles {
   private static final int CAPACITY = 8;
 
-  private final Object[] descriptors = new Object[CAPACITY];
-  private final Object[] handles = new Object[CAPACITY];
-  private final UseRate[] useRates = new UseRate[CAPACITY];
-  private int size;
+  /** The most used kinds of handle have typed fields, since a cast to an interface is a search. */
+  static final class Slot {
+    final Object handle;
+    final @Nullable ValueState<?> value;
+    final @Nullable BlobState<?> blobs;
+    private final Object descriptor;
+    private final UseRate useRate = new UseRate();
+    private final @Nullable Slot next;
 
-  RecentHandles() {
-    Arrays.setAll(useRates, _ -> new UseRate());
+    private Slot(Object descriptor, Object handle, @Nullable Slot next) {
+      this.descriptor = descriptor;
+      this.handle = handle;
+      this.next = next;
+      value = handle instanceof ValueState<?> state ? state : null;
+      blobs = handle instanceof BlobState<?> state ? state : null;
+    }
   }
 
-  // A descriptor fixes its handle's type, and a miss on an equal descriptor only costs time.
-  @SuppressWarnings({"unchecked", "TypeParameterUnusedInFormals", "ReferenceEquality"})
-  <H> @Nullable H findHandle(Object descriptor) {
-    for (int index = 0; index < size; index++) {
-      if (descriptors[index] == descriptor) {
-        useRates[index].addUse();
-        return (H) handles[index];
-      }
+  private @Nullable Slot first;
+  private int size;
+
+  @SuppressWarnings("ReferenceEquality") // A miss on an equal descriptor only costs time.
+  @Nullable Slot findSlot(Object descriptor) {
+    Slot slot = first;
+    while (slot != null && slot.descriptor != descriptor) {
+      slot = slot.next;
     }
-    return null;
+    if (slot != null) {
+      slot.useRate.addUse();
+    }
+    return slot;
   }
 
   /** A handle has no state of its own, so one that does not fit is simply created again. */
@@ -37,27 +50,28 @@ final class RecentHandles {
     if (size == CAPACITY) {
       clear();
     }
-    descriptors[size] = descriptor;
-    useRates[size].addUse();
-    handles[size++] = handle;
+    first = new Slot(descriptor, handle, first);
+    first.useRate.addUse();
+    size++;
     return handle;
   }
 
   /** Returns the states outside the rows that many of a batch's {@code keyCount} keys will use. */
   List<Prefetchable> selectPrefetches(int keyCount) {
     var selected = new ArrayList<Prefetchable>();
-    for (int index = 0; index < size; index++) {
-      if (useRates[index].isFrequent()
-          && handles[index] instanceof Prefetchable handle
+    for (Slot slot = first; slot != null; slot = slot.next) {
+      if (slot.useRate.isFrequent()
+          && slot.handle instanceof Prefetchable handle
           && !(handle instanceof StoredValue<?> value && !value.hasOwnEntries())) {
         selected.add(handle);
       }
-      useRates[index].addKeys(keyCount);
+      slot.useRate.addKeys(keyCount);
     }
     return selected;
   }
 
   void clear() {
+    first = null;
     size = 0;
   }
 }

@@ -34,7 +34,7 @@ final class RowCursors {
 
   Cursor openCursor(int row) {
     if (row >= cursorsByRow.length) {
-      cursorsByRow = Arrays.copyOf(cursorsByRow, Math.max(keys.size(), 2 * row));
+      cursorsByRow = Arrays.copyOf(cursorsByRow, Math.max(keys.getIndexLimit(), 2 * row));
     }
     Cursor cursor = cursorsByRow[row];
     if (cursor == null) {

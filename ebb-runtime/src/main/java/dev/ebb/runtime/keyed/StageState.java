@@ -13,6 +13,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The state of one stage in one task, as seen by the current key. */
+@SuppressWarnings("unchecked") // A descriptor fixes the type of its handle.
 public final class StageState implements StatePrefetcher {
   private final TaskState state;
   private final BatchKeys keys;
@@ -27,38 +28,40 @@ public final class StageState implements StatePrefetcher {
     factory = new HandleFactory(state, stageName, keys, expiry, handles::clear);
   }
 
+  @SuppressWarnings("NullAway")
   public <V> ValueState<V> getHandle(ValueState.Descriptor<V> descriptor) {
-    ValueState<V> handle = handles.findHandle(descriptor);
-    return handle != null
-        ? handle
+    RecentHandles.Slot slot = handles.findSlot(descriptor);
+    return slot != null
+        ? (ValueState<V>) slot.value
         : handles.addHandle(descriptor, factory.createHandle(descriptor));
   }
 
   public <M, V> MapState<M, V> getHandle(MapState.Descriptor<M, V> descriptor) {
-    MapState<M, V> handle = handles.findHandle(descriptor);
-    return handle != null
-        ? handle
+    RecentHandles.Slot slot = handles.findSlot(descriptor);
+    return slot != null
+        ? (MapState<M, V>) slot.handle
         : handles.addHandle(descriptor, factory.createHandle(descriptor));
   }
 
   public <M, V> SortedMapState<M, V> getHandle(SortedMapState.Descriptor<M, V> descriptor) {
-    SortedMapState<M, V> handle = handles.findHandle(descriptor);
-    return handle != null
-        ? handle
+    RecentHandles.Slot slot = handles.findSlot(descriptor);
+    return slot != null
+        ? (SortedMapState<M, V>) slot.handle
         : handles.addHandle(descriptor, factory.createHandle(descriptor));
   }
 
   public <V> ListState<V> getHandle(ListState.Descriptor<V> descriptor) {
-    ListState<V> handle = handles.findHandle(descriptor);
-    return handle != null
-        ? handle
+    RecentHandles.Slot slot = handles.findSlot(descriptor);
+    return slot != null
+        ? (ListState<V>) slot.handle
         : handles.addHandle(descriptor, factory.createHandle(descriptor));
   }
 
+  @SuppressWarnings("NullAway")
   public <M> BlobState<M> getHandle(BlobState.Descriptor<M> descriptor) {
-    BlobState<M> handle = handles.findHandle(descriptor);
-    return handle != null
-        ? handle
+    RecentHandles.Slot slot = handles.findSlot(descriptor);
+    return slot != null
+        ? (BlobState<M>) slot.blobs
         : handles.addHandle(descriptor, factory.createHandle(descriptor));
   }
 

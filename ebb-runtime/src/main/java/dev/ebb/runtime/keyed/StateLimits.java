@@ -55,7 +55,7 @@ public final class StateLimits {
     baseCachedBytes = -1;
   }
 
-  void endCall() {
+  public void endCall() {
     isEnforced = false;
   }
 

@@ -15,7 +15,7 @@ public record StoredBlobs<M>(KeyedTable table, Codec<M> nameCodec) implements Bl
   @Override
   public int read(M name, int offset, byte[] target, int length) {
     checkRange(offset, target, length);
-    return table.selectAndRecord(0, nameCodec, name, offset).read(offset, target, length);
+    return table.history().readBlob(nameCodec, name, offset, target, length);
   }
 
   @Override

@@ -2,10 +2,10 @@ package dev.ebb.runtime.keyed;
 
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Decoder;
-import dev.ebb.api.codec.Encoder;
 import dev.ebb.api.state.ValueState;
 import dev.ebb.runtime.jit.ClassCopies;
 import dev.ebb.runtime.schema.TaggedCodec;
+import dev.ebb.state.Cells;
 import dev.ebb.state.KeyBatch;
 import java.lang.invoke.MethodHandles;
 import java.util.function.Supplier;
@@ -19,15 +19,19 @@ import org.jspecify.annotations.Nullable;
 public class StoredValue<V> implements ValueState<V>, Prefetchable {
   private static final ClassCopies<?> TAGGED_VALUES =
       new ClassCopies<>(MethodHandles.lookup(), StoredValue.class, TaggedValueTemplate.class);
+  private static final int NO_COLUMN = -1;
+
+  final ValueRows rows;
+  final Supplier<V> defaults;
 
   private final TaskState state;
   private final BatchKeys keys;
-  private final ValueRows rows;
   private final Codec<V> codec;
-  private final Supplier<V> defaults;
   private final TaskState.Table column;
   private final TaskState.Table table;
-  private int foundCell;
+
+  /** The header of an empty cell, or {@link #NO_COLUMN} until the column is known to have cells. */
+  private int columnBits = NO_COLUMN;
 
   /** {@code prefix} is empty for a user's value, and separates the engine's values from those. */
   public StoredValue(
@@ -66,66 +70,19 @@ public class StoredValue<V> implements ValueState<V>, Prefetchable {
 
   @Override
   public V get() {
-    foundCell = findCell();
-    return finishGet();
-  }
-
-  /** Returns the rest of the current key's cell if it starts with {@code marker}. */
-  final @Nullable Decoder openMarkedCell(byte marker) {
-    int length =
-        isInRows()
-            ? rows.tryCopyCell(keys.getRowIndex(), column.getNumber(), marker)
-            : KeyBatch.NO_CELL;
-    if (length >= 0) {
-      return rows.getCopiedCell(length);
-    }
-    foundCell = ValueRows.NO_CELL;
-    return length == KeyBatch.NO_CELL ? null : searchMarkedCell(marker);
-  }
-
-  /** A column beyond {@link ValueRows#MAX_COLUMN} has no cells: its values have own entries. */
-  private boolean isInRows() {
-    return column.exists() && column.getNumber() <= ValueRows.MAX_COLUMN;
-  }
-
-  private @Nullable Decoder searchMarkedCell(byte marker) {
-    int cell = findCell();
-    foundCell = cell;
-    return cell == ValueRows.NO_CELL ? null : rows.openMarkedCell(cell, marker);
-  }
-
-  /** Returns the value in any form, after the search for its cell. */
-  final V finishGet() {
-    return foundCell == ValueRows.NO_CELL && !table.exists()
-        ? defaults.get()
-        : readValue(foundCell);
+    return readValue(findAddress());
   }
 
   /** Returns null if the value is not set. */
   @Nullable V find() {
-    return findValue(findCell());
+    Decoder cell = openCell(findAddress());
+    return cell != null ? codec.decode(cell) : table.exists() ? selectOwnEntry().get(codec) : null;
   }
 
   @Override
   public void set(V value) {
-    codec.encode(value, beginNewValue());
+    codec.encode(value, rows.beginNewValue());
     storeNewValue();
-  }
-
-  /** Returns the buffer to append an encoding to, before {@link #storeNewValue}. */
-  final Encoder beginNewValue() {
-    return rows.beginNewValue();
-  }
-
-  final void storeNewValue() {
-    if (rows.getNewValueLength() <= ValueRows.MAX_VALUE_BYTES
-        && column.open() <= ValueRows.MAX_COLUMN) {
-      rows.putNewValue(keys.getRowIndex(), column.getNumber());
-      removeOwnEntry();
-    } else {
-      selectOwnEntry().putRaw(rows.getNewValue());
-      removeFromRow();
-    }
   }
 
   @Override
@@ -135,11 +92,8 @@ public class StoredValue<V> implements ValueState<V>, Prefetchable {
   }
 
   public boolean isSet() {
-    return findCell() != ValueRows.NO_CELL || (table.exists() && selectOwnEntry().getRaw() != null);
-  }
-
-  boolean hasOwnEntries() {
-    return table.exists();
+    return openCell(findAddress()) != null
+        || (table.exists() && selectOwnEntry().findValue() != null);
   }
 
   /** Hints at the current key's own entry. Rows are prefetched by {@link BatchKeys}. */
@@ -150,32 +104,56 @@ public class StoredValue<V> implements ValueState<V>, Prefetchable {
     }
   }
 
-  @SuppressWarnings("NullAway") // The result is null only if the codec is nullable.
-  private V readValue(int cell) {
-    V value = findValue(cell);
-    return value != null || isSetToNull(cell) ? value : defaults.get();
+  final boolean hasOwnEntries() {
+    return table.exists();
   }
 
-  private int findCell() {
-    return column.exists()
-        ? rows.findCell(keys.getRowIndex(), column.getNumber())
-        : ValueRows.NO_CELL;
+  /** See {@link ValueRows#findAddress}. */
+  final long findAddress() {
+    return hasCells() ? rows.findAddress(columnBits) : KeyBatch.NO_CELL;
   }
 
-  private @Nullable V findValue(int cell) {
-    if (cell != ValueRows.NO_CELL) {
-      return rows.decodeCell(cell, codec);
+  /** Returns the value in any form. {@code address} is the last result of {@link #findAddress}. */
+  final V readValue(long address) {
+    Decoder cell = openCell(address);
+    if (cell != null) {
+      return codec.decode(cell);
     }
-    return table.exists() ? selectOwnEntry().get(codec) : null;
+    return table.exists() && selectOwnEntry().findValue() != null
+        ? state.decodeValue(codec)
+        : defaults.get();
   }
 
-  private boolean isSetToNull(int cell) {
-    return cell != ValueRows.NO_CELL || selectOwnEntry().getRaw() != null;
+  /** Stores what has been appended to {@link ValueRows#beginNewValue}. */
+  final void storeNewValue() {
+    if (rows.getNewValueLength() <= ValueRows.MAX_VALUE_BYTES && tryCreateColumn()) {
+      rows.putNewValue(columnBits);
+      removeOwnEntry();
+    } else {
+      selectOwnEntry().putRaw(rows.getNewValue());
+      removeFromRow();
+    }
+  }
+
+  private @Nullable Decoder openCell(long address) {
+    return rows.openCell(columnBits, address);
+  }
+
+  private boolean hasCells() {
+    return columnBits != NO_COLUMN || (column.exists() && tryCreateColumn());
+  }
+
+  /** A column beyond {@link ValueRows#MAX_COLUMN} has no cells: its values have own entries. */
+  private boolean tryCreateColumn() {
+    if (columnBits == NO_COLUMN && column.open() <= ValueRows.MAX_COLUMN) {
+      columnBits = Cells.createHeader(column.getNumber(), 0);
+    }
+    return columnBits != NO_COLUMN;
   }
 
   private void removeFromRow() {
-    if (column.exists()) {
-      rows.removeCell(keys.getRowIndex(), column.getNumber());
+    if (hasCells()) {
+      rows.removeCell(columnBits);
     }
   }
 

@@ -1,9 +1,11 @@
 package dev.ebb.runtime.keyed;
 
 import dev.ebb.api.codec.Codec;
-import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.runtime.schema.TaggedCodec;
+import dev.ebb.state.Cells;
+import dev.ebb.state.KeyBatch;
+import dev.ebb.state.cache.NativeCells;
 
 /**
  * A value that calls the codec of its current schema directly. It is copied for each class of that
@@ -21,17 +23,20 @@ final class TaggedValueTemplate<V> extends StoredValue<V> {
 
   @Override
   public V get() {
-    Decoder body = openMarkedCell(marker);
-    if (body == null) {
-      return finishGet();
+    long address = findAddress();
+    if (address > 0) {
+      int prefix = NativeCells.getPrefix(address);
+      int bodyLength = Cells.getContentLength(prefix) - 1;
+      if ((byte) (prefix >> Short.SIZE) == marker && bodyLength >= 0) {
+        return bodyCodec.decode(rows.openRange(address + Cells.HEADER_BYTES + 1, bodyLength));
+      }
     }
-    V value = bodyCodec.decode(body);
-    return value != null ? value : super.get();
+    return address == KeyBatch.NO_CELL && !hasOwnEntries() ? defaults.get() : readValue(address);
   }
 
   @Override
   public void set(V value) {
-    Encoder encoded = beginNewValue();
+    Encoder encoded = rows.beginNewValue();
     encoded.writeByte(marker);
     bodyCodec.encode(value, encoded);
     storeNewValue();

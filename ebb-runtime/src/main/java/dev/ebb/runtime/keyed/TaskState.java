@@ -62,7 +62,7 @@ public final class TaskState {
   private final Decoder decoder = buffers.createCopyingDecoder();
   private final Encoder key = buffers.createEncoder();
   private final Encoder value = buffers.createEncoder();
-  private boolean isAccessed;
+  private boolean needsCommit;
   private @Nullable StackProbe stackProbe;
 
   /** The missed read or the exceeded limit that ends the current call. */
@@ -147,11 +147,20 @@ public final class TaskState {
     tables.remove(newName);
   }
 
-  /** Returns whether {@link #beginKey} was called since the last call. */
-  boolean takeAccessFlag() {
-    boolean wasAccessed = isAccessed;
-    isAccessed = false;
-    return wasAccessed;
+  /**
+   * Returns whether the transaction has done more than to read and overwrite cached entries by
+   * their addresses.
+   */
+  public boolean needsCommit() {
+    return needsCommit;
+  }
+
+  public void requireCommit() {
+    needsCommit = true;
+  }
+
+  void clearCommitFlag() {
+    needsCommit = false;
   }
 
   /** Slows the accesses, so that a stack overflow of untried code leaves the store intact. */
@@ -168,7 +177,7 @@ public final class TaskState {
 
   public Encoder beginKey(int table) {
     probeStack();
-    isAccessed = true;
+    needsCommit = true;
     key.clear();
     key.writeVarLong(table);
     return key;
@@ -191,7 +200,7 @@ public final class TaskState {
 
   /** Returns whether {@code otherKey} has an entry, and leaves the current key as it is. */
   public boolean containsEntry(Encoder otherKey) {
-    isAccessed = true;
+    needsCommit = true;
     return readRange(otherKey, 0, new byte[0], 0) >= 0;
   }
 
@@ -284,12 +293,14 @@ public final class TaskState {
 
   public StateUnavailableException recordMiss(StateUnavailableException newMiss) {
     miss = newMiss;
+    needsCommit = true;
     return newMiss;
   }
 
   private void throwIfExceeded(@Nullable StateLimitError error) {
     if (error != null) {
       miss = error;
+      needsCommit = true;
       throw error;
     }
   }

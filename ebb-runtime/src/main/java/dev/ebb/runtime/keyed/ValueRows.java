@@ -1,50 +1,47 @@
 package dev.ebb.runtime.keyed;
 
 import dev.ebb.api.codec.Bytes;
-import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.state.Cells;
 import dev.ebb.state.KeyBatch;
 import dev.ebb.state.StateUnavailableException;
-import dev.ebb.state.TaskStore;
+import dev.ebb.state.cache.NativeCells;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The rows of a batch's keys. A row holds the small values of one key, from all stages of a chain,
- * in one entry of the store. It is a sequence of {@link Cells}.
+ * The row of a batch's current key. A row holds the small values of one key, from all stages of a
+ * chain, in one entry of the store. It is a sequence of {@link Cells}.
  *
- * <p>A cell is read and overwritten within the cached entry.
+ * <p>A cell of a short, cached row is read and overwritten at its address. Any other access opens
+ * the row through the {@link KeyBatch}. A column is given as the header of its empty cell.
  */
 final class ValueRows {
   static final int MAX_COLUMN = Cells.MAX_COLUMN;
   static final int MAX_VALUE_BYTES = Cells.MAX_CONTENT_BYTES;
-  static final int NO_CELL = KeyBatch.NO_CELL;
 
+  private static final int NO_CELL = KeyBatch.NO_CELL;
   private static final int HEADER_BYTES = Cells.HEADER_BYTES;
 
   /** A scan of fewer cells costs less than a cursor. */
   private static final int MIN_CURSOR_CELL_COUNT = 12;
 
   private final TaskState state;
-  private final KeyForm form;
+  private final BatchKeys keys;
+  private final KeyBatch batch;
   private final RowCursors cursors;
-  private final TaskStore store;
-  private final KeyBatch keys;
   private final Decoder decoder = Decoder.createCopying();
   private final byte[] content = new byte[MAX_VALUE_BYTES];
   private final Encoder newCell;
   private int rowLength;
   private int cellLength;
   private int skippedCellCount;
-  private boolean hasUsedStore;
 
-  ValueRows(TaskState state, KeyBatch keys, KeyForm form) {
-    this.form = form;
-    cursors = new RowCursors(keys.getKeys());
+  ValueRows(TaskState state, BatchKeys keys, KeyBatch batch) {
     this.state = state;
     this.keys = keys;
-    store = state.getStore();
+    this.batch = batch;
+    cursors = new RowCursors(batch.getKeys());
     newCell = state.getBuffers().createEncoder();
   }
 
@@ -61,79 +58,43 @@ final class ValueRows {
     return Bytes.wrap(copy);
   }
 
-  /** Returns the length of what {@link #getCopiedCell} reads. See {@link KeyBatch#tryCopyCell}. */
-  int tryCopyCell(int row, int column, byte marker) {
-    state.probeStack();
-    return keys.tryCopyCell(row, column, marker, content);
-  }
-
-  Decoder getCopiedCell(int length) {
-    decoder.reset(content, 0, length);
-    return decoder;
-  }
-
-  /** Returns the column's cell, which is valid until the store's next use, or {@link #NO_CELL}. */
-  int findCell(int row, int column) {
-    state.probeStack();
-    int length = keys.tryOpenCachedValue(row);
-    if (length == KeyBatch.NOT_CACHED) {
-      length = loadRow(row);
-    }
-    rowLength = length;
-    if (!cursors.isEmpty()) {
-      return scanFromCursor(row, column);
-    }
-    int cell = scanCells(0, length, column);
-    // A form that reads the store may convert a key, which writes its row directly.
-    if (skippedCellCount >= MIN_CURSOR_CELL_COUNT && !form.readsStore()) {
-      var _ = cursors.openCursor(row);
-    }
-    return cell;
-  }
-
-  /** Call it when the batch's keys change, or a rollback restores rows. */
-  void clearCursors() {
-    cursors.clear();
-  }
-
-  private int scanFromCursor(int row, int column) {
-    RowCursors.Cursor cursor = cursors.openCursor(row);
-    int start = cursor.rowLength == rowLength ? cursor.cell : 0;
-    int cell = scanCells(start, rowLength, column);
-    if (cell == NO_CELL) {
-      cell = scanCells(0, start, column);
-    }
-    cursor.cell = cell == NO_CELL ? start : cell;
-    cursor.rowLength = rowLength;
-    return cell;
-  }
-
-  private int scanCells(int start, int end, int column) {
-    skippedCellCount = 0;
-    for (int cell = start; cell < end; skippedCellCount++) {
-      int header = Byte.toUnsignedInt(keys.getByte(cell)) | keys.getByte(cell + 1) << Byte.SIZE;
-      int contentLength = Cells.getContentLength(header);
-      if (Cells.getColumn(header) == column) {
-        cellLength = contentLength;
-        return cell;
-      }
-      cell += HEADER_BYTES + contentLength;
-    }
-    return NO_CELL;
-  }
-
-  /** Decodes the result of the last {@link #findCell}. */
-  <V> V decodeCell(int cell, Codec<V> codec) {
-    return codec.decode(openRange(cell + HEADER_BYTES, cellLength));
+  boolean hasAddresses() {
+    return batch.hasAddresses();
   }
 
   /**
-   * Returns the rest of the last {@link #findCell}'s result, if that starts with {@code marker}.
+   * Returns the address of the column's cell, which is positive and is valid until the store's next
+   * use. Otherwise the result is {@link KeyBatch#NO_CELL}, or the cell has no address.
    */
-  @Nullable Decoder openMarkedCell(int cell, byte marker) {
-    return keys.getByte(cell + HEADER_BYTES) == marker
-        ? openRange(cell + HEADER_BYTES + 1, cellLength - 1)
-        : null;
+  long findAddress(int columnBits) {
+    state.probeStack();
+    long cell = batch.findCell(keys.useRow(), columnBits);
+    return cell == KeyBatch.NOT_CACHED ? loadAddress(columnBits) : cell;
+  }
+
+  /** See {@link KeyBatch#tryPrepareOverwrite}. */
+  boolean tryPrepareOverwrite(long address, int length) {
+    return batch.tryPrepareOverwrite(keys.getCurrentIndex(), address, length);
+  }
+
+  void cancelOverwrite() {
+    batch.cancelOverwrite();
+  }
+
+  /** Returns the content of the cell that {@link #findAddress} has reported as {@code address}. */
+  @Nullable Decoder openCell(int columnBits, long address) {
+    if (address > 0) {
+      return openRange(
+          address + HEADER_BYTES, Cells.getContentLength(NativeCells.getPrefix(address)));
+    }
+    return address == NO_CELL ? null : copyCell(columnBits);
+  }
+
+  /** Returns a copy of a range within a cell. */
+  Decoder openRange(long address, int length) {
+    NativeCells.copyToArray(address, content, length);
+    decoder.reset(content, 0, length);
+    return decoder;
   }
 
   /** Starts a cell, and returns the buffer that its content must be appended to. */
@@ -152,57 +113,114 @@ final class ValueRows {
     return new Bytes(newCell.getArray(), HEADER_BYTES, getNewValueLength());
   }
 
-  void putNewValue(int row, int column) {
-    Cells.writeHeader(newCell.getArray(), 0, Cells.createHeader(column, getNewValueLength()));
-    state.probeStack();
-    if (keys.tryOverwriteCell(row, newCell)) {
-      hasUsedStore = true;
+  void putNewValue(int columnBits) {
+    int header = Cells.addContentLength(columnBits, getNewValueLength());
+    Cells.writeHeader(newCell.getArray(), 0, header);
+    long address = findAddress(columnBits);
+    if (address > 0
+        && (char) NativeCells.getPrefix(address) == header
+        && tryPrepareOverwrite(address, newCell.getSize())) {
+      NativeCells.copyFromArray(newCell.getArray(), address, newCell.getSize());
     } else {
-      resizeCell(row, column);
+      replaceCell(columnBits);
     }
   }
 
-  private void resizeCell(int row, int column) {
-    int cell = findCell(row, column);
-    replaceRange(
-        row, cell == NO_CELL ? rowLength : cell, cell == NO_CELL ? 0 : HEADER_BYTES + cellLength);
-  }
-
-  void removeCell(int row, int column) {
-    int cell = findCell(row, column);
-    if (cell != NO_CELL) {
+  void removeCell(int columnBits) {
+    if (findAddress(columnBits) != NO_CELL) {
       newCell.clear();
-      replaceRange(row, cell, HEADER_BYTES + cellLength);
+      replaceCell(columnBits);
     }
   }
 
-  /** A call that has only read cached rows has no transaction to end. */
-  void commit(boolean hasUsedOtherEntries) {
-    if (hasUsedOtherEntries || hasUsedStore) {
-      hasUsedStore = false;
-      store.commit();
-    }
+  /** Call it when the batch's keys change, or a rollback restores rows. */
+  void clearCursors() {
+    cursors.clear();
   }
 
-  private void replaceRange(int row, int offset, int length) {
-    hasUsedStore = true;
-    keys.replaceRange(offset, length, newCell);
+  private long loadAddress(int columnBits) {
+    if (!batch.hasAddresses()) {
+      return KeyBatch.NOT_CACHED;
+    }
+    int row = keys.openRow();
+    openRow(row);
+    return batch.findCell(row, columnBits);
+  }
+
+  private @Nullable Decoder copyCell(int columnBits) {
+    int cell = findOffset(keys.openRow(), columnBits);
+    if (cell == NO_CELL) {
+      return null;
+    }
+    batch.copyRange(cell + HEADER_BYTES, cellLength, content, 0);
+    decoder.reset(content, 0, cellLength);
+    return decoder;
+  }
+
+  /** Replaces or adds the column's cell with {@link #newCell}, or removes it if that is empty. */
+  private void replaceCell(int columnBits) {
+    int row = keys.openRow();
+    int cell = findOffset(row, columnBits);
+    int length = cell == NO_CELL ? 0 : HEADER_BYTES + cellLength;
+    if (length == 0 && newCell.getSize() == 0) {
+      return;
+    }
+    state.requireCommit();
+    batch.replaceRange(cell == NO_CELL ? rowLength : cell, length, newCell);
     if (!cursors.isEmpty()) {
       cursors.openCursor(row).rowLength = rowLength - length + newCell.getSize();
     }
   }
 
-  private Decoder openRange(int offset, int length) {
-    keys.copyRange(offset, length, content, 0);
-    return getCopiedCell(length);
+  /** Opens the row, and returns the offset of the column's cell or {@link #NO_CELL}. */
+  private int findOffset(int row, int columnBits) {
+    openRow(row);
+    if (!cursors.isEmpty()) {
+      return scanFromCursor(row, columnBits);
+    }
+    int cell = scanCells(0, rowLength, columnBits);
+    // A form that reads the store may convert a key, which writes its row directly.
+    if (skippedCellCount >= MIN_CURSOR_CELL_COUNT && !keys.getForm().readsStore()) {
+      var _ = cursors.openCursor(row);
+    }
+    return cell;
   }
 
-  private int loadRow(int row) {
-    hasUsedStore = true;
-    try {
-      return keys.openValue(row);
-    } catch (StateUnavailableException e) {
-      throw state.recordMiss(e);
+  private int scanFromCursor(int row, int columnBits) {
+    RowCursors.Cursor cursor = cursors.openCursor(row);
+    int start = cursor.rowLength == rowLength ? cursor.cell : 0;
+    int cell = scanCells(start, rowLength, columnBits);
+    if (cell == NO_CELL) {
+      cell = scanCells(0, start, columnBits);
+    }
+    cursor.cell = cell == NO_CELL ? start : cell;
+    cursor.rowLength = rowLength;
+    return cell;
+  }
+
+  private int scanCells(int start, int end, int columnBits) {
+    skippedCellCount = 0;
+    for (int cell = start; cell < end; skippedCellCount++) {
+      int header = Byte.toUnsignedInt(batch.getByte(cell)) | batch.getByte(cell + 1) << Byte.SIZE;
+      int contentLength = Cells.getContentLength(header);
+      if ((header & Cells.COLUMN_MASK) == columnBits) {
+        cellLength = contentLength;
+        return cell;
+      }
+      cell += HEADER_BYTES + contentLength;
+    }
+    return NO_CELL;
+  }
+
+  private void openRow(int row) {
+    rowLength = batch.tryOpenCachedValue(row);
+    if (rowLength == KeyBatch.NOT_CACHED) {
+      state.requireCommit();
+      try {
+        rowLength = batch.openValue(row);
+      } catch (StateUnavailableException e) {
+        throw state.recordMiss(e);
+      }
     }
   }
 }

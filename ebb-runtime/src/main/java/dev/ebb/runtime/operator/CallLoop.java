@@ -24,4 +24,7 @@ interface CallLoop {
    * The caller finishes the last call, or aborts it if this throws.
    */
   void runCalls(RecordBatch batch);
+
+  /** Calls a keyed function's {@link KeyedProcessFunction#prefetchState} on all inputs. */
+  void runHints(RecordBatch batch);
 }

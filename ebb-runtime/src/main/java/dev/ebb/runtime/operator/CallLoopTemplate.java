@@ -36,4 +36,15 @@ final class CallLoopTemplate implements CallLoop {
       }
     } while (context.tryAdvance());
   }
+
+  @Override
+  @SuppressWarnings("unchecked")
+  public void runHints(RecordBatch batch) {
+    var keyed = (KeyedOperator) operator;
+    var callee = (KeyedProcessFunction<Object, Object, Object>) function;
+    for (int index = 0; index < batch.size(); index++) {
+      callee.prefetchState(batch.getRecord(index), keyed.beginHint(batch, index));
+      keyed.finishHint();
+    }
+  }
 }

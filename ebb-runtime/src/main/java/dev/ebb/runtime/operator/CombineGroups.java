@@ -8,6 +8,7 @@ import dev.ebb.api.codec.Encoder;
 import dev.ebb.api.codec.SelfDescribingCodec;
 import dev.ebb.api.compat.LegacyForm;
 import dev.ebb.runtime.graph.Edge;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -36,7 +37,7 @@ final class CombineGroups implements CallSite {
     /** That of all merged records, if the stage leads to an outside call. */
     @Nullable RecordOrigin origin;
 
-    private @Nullable Object key;
+    @Nullable Object key;
     private int keyHash;
     private boolean isRejected;
 
@@ -45,7 +46,16 @@ final class CombineGroups implements CallSite {
       this.origin = origin;
       this.firstPosition = firstPosition;
     }
+
+    void finishMerge(@Nullable Object merged, @Nullable RecordOrigin addedOrigin) {
+      record = Objects.requireNonNull(merged, "the merged record is null");
+      if (addedOrigin != null) {
+        origin = origin == null ? addedOrigin : origin.mergeWith(addedOrigin);
+      }
+    }
   }
+
+  private static final int RECENT_GROUP_BITS = 8;
 
   private final ChainContext chain;
   private final Operator operator;
@@ -53,6 +63,10 @@ final class CombineGroups implements CallSite {
   private final Edge edge;
   private final Codec<Object> codec;
   private final Map<@Nullable Object, Group> groupsByKey = new LinkedHashMap<>();
+
+  /** A direct-mapped cache of {@link #groupsByKey}. */
+  private final @Nullable Group[] recentGroups = new Group[1 << RECENT_GROUP_BITS];
+
   private boolean hasChanges;
   private boolean hasStaleKeys;
   private @Nullable Group currentGroup;
@@ -85,19 +99,36 @@ final class CombineGroups implements CallSite {
 
   void clear() {
     groupsByKey.clear();
+    Arrays.fill(recentGroups, null);
     hasChanges = false;
   }
 
-  /** Merges the input {@code record} at {@code position} into its group. */
-  void addInput(Object record, long position, @Nullable RecordOrigin origin) {
-    Object key = combine.groupSelector().apply(record);
+  /** Returns a group whose key may have {@code keyHash}, or null if a search is needed. */
+  @Nullable Group findRecentGroup(int keyHash) {
+    return recentGroups[getRecentIndex(keyHash)];
+  }
+
+  @Nullable Group findGroup(@Nullable Object key) {
     Group group = groupsByKey.get(key);
     if (group != null) {
-      mergeRecord(group, record, origin);
-    } else {
-      group = new Group(record, position, origin);
-      group.isNewInBlock = true;
-      insertGroup(key, group);
+      recentGroups[getRecentIndex(group.keyHash)] = group;
+    }
+    return group;
+  }
+
+  /** Starts the group of the input {@code record} at {@code position}. */
+  void addNewGroup(
+      @Nullable Object key, Object record, long position, @Nullable RecordOrigin origin) {
+    var group = new Group(record, position, origin);
+    group.isNewInBlock = true;
+    insertGroup(key, group);
+  }
+
+  /** Precedes the merger's call, which may mutate the group's record before it throws. */
+  void beginMerge(Group group) {
+    hasChanges = true;
+    if (group.encoded != null) {
+      group.encoded = null;
     }
   }
 
@@ -116,6 +147,7 @@ final class CombineGroups implements CallSite {
   void encodeChangedGroups(long bufferPosition) {
     chain.guard.enterSite(this);
     callNumber = 0;
+    Arrays.fill(recentGroups, null); // Groups may be replaced or removed.
     while (hasChanges) {
       hasChanges = false;
       runCalls(getGroups(), bufferPosition, /* skipsEncoded= */ true, this::encodeGroup);
@@ -201,7 +233,8 @@ final class CombineGroups implements CallSite {
     if (existing == null) {
       insertGroup(key, added);
     } else {
-      mergeRecord(existing, added.record, added.origin);
+      beginMerge(existing);
+      existing.finishMerge(combine.merger().apply(existing.record, added.record), added.origin);
     }
   }
 
@@ -212,17 +245,7 @@ final class CombineGroups implements CallSite {
     hasChanges |= group.encoded == null;
   }
 
-  private void mergeRecord(Group group, Object record, @Nullable RecordOrigin origin) {
-    // The merger may mutate the group's record before it throws.
-    hasChanges = true;
-    if (group.encoded != null) {
-      group.encoded = null;
-    }
-    group.record =
-        Objects.requireNonNull(
-            combine.merger().apply(group.record, record), "the merged record is null");
-    if (origin != null) {
-      group.origin = group.origin == null ? origin : group.origin.mergeWith(origin);
-    }
+  private static int getRecentIndex(int keyHash) {
+    return (keyHash * 0x9E3779B9) >>> (Integer.SIZE - RECENT_GROUP_BITS);
   }
 }

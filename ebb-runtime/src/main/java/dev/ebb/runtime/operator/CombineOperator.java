@@ -44,6 +44,7 @@ final class CombineOperator extends Operator {
   private final Decoder decoder;
   private final String bufferName;
   private final CombineGroups groups;
+  private final GroupMerger merger;
   private long flushTimeMs = Long.MAX_VALUE;
   private List<Bytes> restoredOrigins = List.of();
 
@@ -71,6 +72,7 @@ final class CombineOperator extends Operator {
             ? stage.name() + CombineBuffer.VERSION_SEPARATOR + version
             : stage.name();
     groups = new CombineGroups(chain, this, combine);
+    merger = GroupMerger.create(combine, groups);
   }
 
   @Override
@@ -86,7 +88,7 @@ final class CombineOperator extends Operator {
     }
     RecordOrigin origin = storesOrigins() ? deriveStoredOrigin() : null;
     hasOrigins |= origin != null;
-    groups.addInput(
+    merger.addInput(
         chain.isSpeculative ? record : isolateRecord(record), getCallPosition(), origin);
     if (groups.getGroups().size() >= MAX_GROUP_COUNT) {
       flushGroups();

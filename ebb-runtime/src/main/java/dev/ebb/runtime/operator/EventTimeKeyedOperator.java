@@ -50,6 +50,7 @@ final class EventTimeKeyedOperator extends KeyedOperator {
     if (!heldRecords.isActive() || batch == releasedBatch) {
       return false;
     }
+    chain.state.getLimits().endCall(); // The function is not called.
     heldRecords.addRecord(
         chain.deadLetters.createReplayableMessage(
             chain.getEdge(batch.getEdgeId(index)),

@@ -7,6 +7,7 @@ import dev.ebb.api.state.BlobState;
 import dev.ebb.api.state.ListState;
 import dev.ebb.api.state.MapState;
 import dev.ebb.api.state.SortedMapState;
+import dev.ebb.api.state.StatePrefetcher;
 import dev.ebb.api.state.ValueState;
 import dev.ebb.runtime.keyed.BatchKeys;
 import dev.ebb.runtime.keyed.StageState;
@@ -54,6 +55,7 @@ sealed class KeyedOperator extends Operator
 
   private long firingTimeMs;
   private int prefetchIndex = -1;
+  private boolean prefetchesOwnEntries;
 
   KeyedOperator(ChainContext chain, Stage stage, Stage.KeyedProcess process) {
     super(chain, stage);
@@ -84,7 +86,11 @@ sealed class KeyedOperator extends Operator
   @Override
   void runLoop(CallLoop loop, RecordBatch batch) {
     flushLargeTimerBuffers();
+    resetCallLimits();
     loop.runCalls(batch);
+    if (!chain.isSpeculative) {
+      keys.commit();
+    }
   }
 
   @Override
@@ -109,12 +115,25 @@ sealed class KeyedOperator extends Operator
     if (chain.upgrade != null) {
       chain.upgrade.checkRecordKey(stage.name(), getKey());
     }
-    timerPositions.beginCall();
-    chain.state.getLimits().beginCall(!chain.guard.isRepeatingBlock());
   }
 
   /** Follows the function's call on a record, if that has returned. */
   final void commitCall() {
+    if (chain.state.needsCommit() || chain.isSpeculative) {
+      endTransaction();
+      resetCallLimits();
+    } else {
+      keys.commitOverwrites();
+    }
+  }
+
+  /** A call that needs no full commit has used none of these limits. */
+  private void resetCallLimits() {
+    timerPositions.beginCall();
+    chain.state.getLimits().beginCall(!chain.guard.isRepeatingBlock());
+  }
+
+  private void endTransaction() {
     chain.state.rethrowMiss();
     if (chain.isSpeculative) {
       if (chain.isTracingKeys() && chain.topology.graph().feedsKeySelector(stage)) {
@@ -152,20 +171,28 @@ sealed class KeyedOperator extends Operator
   void prepareBatch(RecordBatch batch) {
     try {
       timers.prefetchAdditions(batch.size(), batch::getKeyIndex);
-      boolean hasOwnEntries = state.selectOwnEntries(batch.size());
-      for (int index = 0; index < batch.size() && (hasHints || hasOwnEntries); index++) {
-        keys.select(batch.getKeyIndex(index));
-        prefetchIndex = index;
-        function.prefetchState(batch.getRecord(index), state);
-        if (hasOwnEntries) {
-          state.prefetchOwnEntries();
-        }
+      prefetchesOwnEntries = state.selectOwnEntries(batch.size());
+      if (hasHints || prefetchesOwnEntries) {
+        getLoop().runHints(batch);
       }
     } catch (Exception | AssertionError | StackOverflowError ignored) {
       // A hint must not change the outcome. If the record is at fault, its call fails too.
     }
     prefetchIndex = -1;
     store.runPrefetches();
+  }
+
+  /** Precedes the function's hint for the record at {@code index}. */
+  final StatePrefetcher beginHint(RecordBatch batch, int index) {
+    keys.select(batch.getKeyIndex(index));
+    prefetchIndex = index;
+    return state;
+  }
+
+  final void finishHint() {
+    if (prefetchesOwnEntries) {
+      state.prefetchOwnEntries();
+    }
   }
 
   @Override
@@ -478,9 +505,8 @@ sealed class KeyedOperator extends Operator
       if (chain.upgrade != null) {
         chain.upgrade.checkTimerKey(getKey());
       }
-      timerPositions.beginCall();
       chain.state.clearMiss();
-      chain.state.getLimits().beginCall(!chain.guard.isRepeatingBlock());
+      resetCallLimits();
       try {
         if (isProcessingTime) {
           function.onProcessingTimeTimer(timeMs, this);

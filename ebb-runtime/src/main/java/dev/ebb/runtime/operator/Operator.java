@@ -74,6 +74,13 @@ abstract class Operator implements Context<Object>, CallSite {
   /** Returns the loop over the stage's function, which may throw anything. */
   abstract CallLoop createLoop();
 
+  final CallLoop getLoop() {
+    if (loop == null) {
+      loop = createLoop();
+    }
+    return loop;
+  }
+
   /** Runs {@code loop}, within whatever the stage's calls need around them. */
   void runLoop(CallLoop loop, RecordBatch batch) {
     loop.runCalls(batch);
@@ -206,6 +213,7 @@ abstract class Operator implements Context<Object>, CallSite {
     if (watermark != null && watermark.source instanceof WatermarkMerger merger) {
       merger.offerRecords();
     }
+    outputs.getMainPort().expectCalls(batch.size());
     if (nextInputIndex == 0 && !chain.guard.hasSkips()) {
       prepareBatch(batch);
     }
@@ -485,14 +493,11 @@ abstract class Operator implements Context<Object>, CallSite {
 
   /** Makes calls up to {@code endIndex} at most. The last one, which may have failed, is open. */
   private void runCalls(RecordBatch batch, int endIndex) {
-    if (loop == null) {
-      loop = createLoop();
-    }
     runEndIndex = endIndex;
     chain.state.clearMiss();
     try {
       try {
-        runLoop(loop, batch);
+        runLoop(getLoop(), batch);
       } finally {
         chain.state.rethrowMiss();
       }

@@ -52,8 +52,14 @@ final class OutputPort {
 
   private int size;
   private int previousSize;
+  private int expectedSize = ChainExecutor.BATCH_SIZE;
   private int nextSampleIndex = FIRST_SAMPLE_INDEX;
   private long estimatedBytes;
+
+  /** The class of the last measured record, and its {@link FlatSizes size}. */
+  private @Nullable Class<?> measuredClass;
+
+  private int flatSize;
   private long lastCallNumber = -1;
   private int sizeBeforeLastCall;
   private @Nullable BatchPacker packer;
@@ -76,6 +82,11 @@ final class OutputPort {
   void beginBlock() {
     boolean needsEmitCheck = routers.stream().anyMatch(Partitioner::needsEmitCheck);
     emitCheck = needsEmitCheck ? getDryRun() : null;
+  }
+
+  /** Announces the calls of the next batch, most of which add at most one record. */
+  void expectCalls(int callCount) {
+    expectedSize = Math.min(callCount, ChainExecutor.BATCH_SIZE);
   }
 
   /** Returns the number of records that the call has added. */
@@ -236,7 +247,11 @@ final class OutputPort {
   }
 
   private long measureContent(Object record) {
-    return getDryRun().measureValue(record);
+    if (record.getClass() != measuredClass) {
+      flatSize = FlatSizes.getSize(record.getClass());
+      measuredClass = record.getClass();
+    }
+    return flatSize != FlatSizes.NOT_FLAT ? flatSize : getDryRun().measureValue(record);
   }
 
   private DryRun getDryRun() {
@@ -259,7 +274,7 @@ final class OutputPort {
 
   private void grow() {
     if (size == 0) {
-      int capacity = Math.clamp(2L * previousSize, MIN_CAPACITY, ChainExecutor.BATCH_SIZE);
+      int capacity = Math.max(Math.min(2 * previousSize, expectedSize), MIN_CAPACITY);
       records = new Object[capacity];
       keyIndexes = new int[capacity];
       positions = new long[capacity];

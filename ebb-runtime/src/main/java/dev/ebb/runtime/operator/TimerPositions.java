@@ -30,6 +30,7 @@ final class TimerPositions {
       immediatePositions = new Long2LongOpenHashMap();
     }
     callTimerCount++;
+    chain.state.requireCommit(); // That resets the count.
     // The call's outputs have the indexes from 0 up.
     immediatePositions.put(
         chain.getTimerPosition(stage, key, timeMs),

@@ -22,7 +22,7 @@ class RecentHandlesTest {
     for (int batch = 0; batch < 100; batch++) {
       handles.selectPrefetches(BATCH_SIZE);
       for (int index = 0; index < firstUseCount + secondUseCount; index++) {
-        handles.findHandle(index < firstUseCount ? "first" : "second");
+        handles.findSlot(index < firstUseCount ? "first" : "second");
       }
     }
     return handles.selectPrefetches(BATCH_SIZE);

@@ -36,7 +36,6 @@ public final class CacheEntry {
   static final int KEY_OFFSET = 16;
   private static final int COUNT_SHIFT = 17;
   private static final int TIME_SHIFT = 19;
-  private static final int LINK_BYTES = Long.BYTES + Integer.BYTES;
   private static final int MAX_FREE_SPARE_BYTES = 64;
 
   private CacheEntry() {}
@@ -69,14 +68,12 @@ public final class CacheEntry {
     }
   }
 
+  /** An entry with links takes whole cache lines, so that its page can keep it aligned. */
   static int computeSize(int keyLength, int valueLength, int linkCount) {
-    return (KEY_OFFSET
-            + keyLength
-            + Math.max(valueLength, 0)
-            + linkCount * LINK_BYTES
-            + Long.BYTES
-            - 1)
-        & -Long.BYTES;
+    int size =
+        KEY_OFFSET + keyLength + Math.max(valueLength, 0) + linkCount * EntryLinks.LINK_BYTES;
+    int unit = linkCount == 0 ? Long.BYTES : NativeMemory.LINE_BYTES;
+    return (size + unit - 1) & -unit;
   }
 
   /** Writes the header and the key of a clean entry. The caller sets the value. */
@@ -104,7 +101,7 @@ public final class CacheEntry {
   }
 
   static long getLinkAddress(long entry, int link) {
-    return entry + getSize(entry) - (link + 1L) * LINK_BYTES;
+    return entry + getSize(entry) - (link + 1L) * EntryLinks.LINK_BYTES;
   }
 
   /** Returns the offset in {@code entry} of the value's byte, or of its end if it is shorter. */
@@ -114,14 +111,15 @@ public final class CacheEntry {
         + Math.min(valueOffset, Math.max(getValueLength(entry), 0));
   }
 
-  /** Returns the size of a copy of {@code entry} that has {@code linkCount} links. */
-  static int computeCopySize(long entry, int linkCount) {
-    return computeSize(getKeyLength(entry), getValueLength(entry), linkCount);
+  /** Returns the size of a copy of {@code entry} with links, and with room for a longer value. */
+  static int computeCopySize(long entry, int linkCount, int spareBytes) {
+    return computeSize(
+        getKeyLength(entry), Math.max(getValueLength(entry), 0) + spareBytes, linkCount);
   }
 
   /** Copies all but the links of {@code source} to {@code target}, which has {@code size} bytes. */
   static void copyContent(long source, long target, int size) {
-    NativeMemory.copy(source, target, computeCopySize(source, 0));
+    NativeMemory.copy(source, target, computeCopySize(source, 0, 0));
     NativeMemory.setInt(target, size);
   }
 
@@ -142,22 +140,31 @@ public final class CacheEntry {
   }
 
   static boolean hasKey(long entry, byte[] key, int offset, int length) {
-    return getKeyLength(entry) == length
-        && hasWord(entry, key, offset, length)
-        && (length <= Long.BYTES || hasLaterWords(entry, key, offset, length));
+    return getKeyLength(entry) == length && hasBytes(entry + KEY_OFFSET, key, offset, length);
   }
 
-  private static boolean hasLaterWords(long entry, byte[] key, int offset, int length) {
+  /** The key must be at least as long as {@code suffix}. */
+  static boolean hasKeySuffix(long entry, Encoder suffix) {
+    int length = suffix.getSize();
+    return hasBytes(getValueAddress(entry) - length, suffix.getArray(), 0, length);
+  }
+
+  private static boolean hasBytes(long address, byte[] key, int offset, int length) {
+    return hasWord(address, key, offset, length)
+        && (length <= Long.BYTES || hasLaterWords(address, key, offset, length));
+  }
+
+  private static boolean hasLaterWords(long address, byte[] key, int offset, int length) {
     for (int index = Long.BYTES; index < length; index += Long.BYTES) {
-      if (!hasWord(entry + index, key, offset + index, length - index)) {
+      if (!hasWord(address + index, key, offset + index, length - index)) {
         return false;
       }
     }
     return true;
   }
 
-  private static boolean hasWord(long entry, byte[] key, int offset, int length) {
-    return KeyHash.truncateWord(NativeMemory.getLong(entry + KEY_OFFSET), length)
+  private static boolean hasWord(long address, byte[] key, int offset, int length) {
+    return KeyHash.truncateWord(NativeMemory.getLong(address), length)
         == KeyHash.readWord(key, offset, length);
   }
 

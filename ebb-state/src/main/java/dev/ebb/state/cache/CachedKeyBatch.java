@@ -11,7 +11,8 @@ import java.util.Objects;
 
 /**
  * Accesses values in place, at the addresses at which their entries were found. An address is used
- * only while the task has freed no page since, and while its entry has not been replaced.
+ * only while its entry has not been replaced. The cache has the batch {@linkplain #forgetEntries
+ * forget} all of them before it frees a page.
  */
 final class CachedKeyBatch extends KeyBatch {
   /** A longer row may have too many cells for a scan from its start. */
@@ -19,12 +20,16 @@ final class CachedKeyBatch extends KeyBatch {
 
   private final TaskCache cache;
   private final HashIndex hashIndex;
+  private final UndoLog undoLog;
   private final Prefetcher prefetcher;
   private final EntryLinks links;
   private final MissListener misses;
+
+  /** By the index of the key: an entry, which may be dead, or {@link CacheEntry#NONE}. */
   private long[] entries = {};
-  private int searchedCount;
-  private long freedPageCount;
+
+  /** The hashes of the keys that are being searched, and then the entries that may have them. */
+  private long[] candidates = {};
 
   /** The size of a recent entry, which is likely that of the next ones. */
   private int typicalSize = NativeMemory.LINE_BYTES;
@@ -38,50 +43,85 @@ final class CachedKeyBatch extends KeyBatch {
       TaskStore store,
       TaskCache cache,
       HashIndex hashIndex,
+      UndoLog undoLog,
       Prefetcher prefetcher,
       EntryLinks links,
       MissListener misses) {
     super(store);
     this.cache = cache;
     this.hashIndex = hashIndex;
+    this.undoLog = undoLog;
     this.prefetcher = prefetcher;
     this.links = links;
     this.misses = misses;
   }
 
   @Override
-  public void findAddedKeys() {
-    clearEntriesIfMoved();
-    int size = keys.size();
-    if (size > entries.length) {
-      entries = Arrays.copyOf(entries, 2 * size);
+  public boolean hasAddresses() {
+    return true;
+  }
+
+  @Override
+  public void findKeys(int start, int end) {
+    prepareEntries();
+    if (candidates.length < entries.length) {
+      candidates = new long[entries.length];
     }
     byte[] array = keys.getArray();
-    for (int index = searchedCount; index < size; index++) {
-      entries[index] =
+    for (int index = start; index < end; index++) {
+      candidates[index] =
           KeyHash.compute(array, keys.getOffset(index), keys.getLength(index), hashIndex.getSeed());
     }
-    prefetcher.loadCandidates(hashIndex, entries, searchedCount, size, typicalSize);
+    prefetcher.loadCandidates(hashIndex, candidates, start, end, typicalSize);
     int maxSize = 0;
-    for (int index = searchedCount; index < size; index++) {
-      long candidate = entries[index];
-      if (candidate != CacheEntry.NONE
-          && CacheEntry.hasKey(candidate, array, keys.getOffset(index), keys.getLength(index))) {
-        cache.recordAccess(candidate);
-        maxSize = Math.max(maxSize, CacheEntry.getSize(candidate));
-      } else {
-        entries[index] = CacheEntry.NONE;
-        misses.addMiss(array, keys.getOffset(index), keys.getLength(index));
+    for (int index = start; index < end; index++) {
+      long entry = candidates[index];
+      int length = keys.getLength(index);
+      if (entry != CacheEntry.NONE
+          && CacheEntry.hasKey(entry, array, keys.getOffset(index), length)) {
+        entries[index] = entry;
+        cache.recordAccess(entry);
+        maxSize = Math.max(maxSize, CacheEntry.getSize(entry));
+      } else if (length > 0) {
+        misses.addMiss(array, keys.getOffset(index), length);
       }
     }
     misses.finishMisses();
     typicalSize = maxSize > 0 ? maxSize : typicalSize;
-    searchedCount = size;
+  }
+
+  @Override
+  public long findCell(int index, int columnBits) {
+    long entry = getKnownEntry(index);
+    if (entry == CacheEntry.NONE) {
+      return NOT_CACHED;
+    }
+    int rowLength = CacheEntry.getValueLength(entry);
+    return rowLength > MAX_SHORT_ROW_BYTES
+        ? LONG_ROW
+        : scanCells(CacheEntry.getValueAddress(entry), rowLength, columnBits);
+  }
+
+  @Override
+  public boolean tryPrepareOverwrite(int index, long address, int length) {
+    return undoLog.tryRecordRange(entries[index], address, length);
+  }
+
+  @Override
+  public void cancelOverwrite() {
+    undoLog.restoreLastRange();
+  }
+
+  @Override
+  public void commitOverwrites() {
+    if (!undoLog.isEmpty()) {
+      cache.commit();
+    }
   }
 
   @Override
   public int tryOpenCachedValue(int index) {
-    long entry = getEntry(index);
+    long entry = findEntry(index);
     if (entry == CacheEntry.NONE) {
       return NOT_CACHED;
     }
@@ -96,34 +136,6 @@ final class CachedKeyBatch extends KeyBatch {
   public int openValue(int index) {
     var _ = store.read(keys.getKey(index), 0, Bytes.EMPTY.array(), 0);
     return tryOpenCachedValue(index);
-  }
-
-  @Override
-  public int tryCopyCell(int index, int column, byte marker, byte[] target) {
-    long cell = findCell(getEntry(index), Cells.createHeader(column, 0));
-    if (cell < 0) {
-      return (int) cell;
-    }
-    int length = Cells.getContentLength(getHeader(cell)) - 1;
-    if (length < 0 || NativeMemory.getByte(cell + Cells.HEADER_BYTES) != marker) {
-      return NOT_CACHED;
-    }
-    NativeMemory.read(cell + Cells.HEADER_BYTES + 1, target, 0, length);
-    return length;
-  }
-
-  @Override
-  public boolean tryOverwriteCell(int index, Encoder content) {
-    long entry = getEntry(index);
-    int header = Cells.readHeader(content.getArray(), 0);
-    long cell = findCell(entry, header & Cells.COLUMN_MASK);
-    if (cell < 0 || getHeader(cell) != header) {
-      return false;
-    }
-    cache.prepareOverwrite(entry);
-    NativeMemory.write(
-        cell, content.getArray(), 0, Cells.HEADER_BYTES + Cells.getContentLength(header));
-    return true;
   }
 
   @Override
@@ -155,49 +167,71 @@ final class CachedKeyBatch extends KeyBatch {
     openLength = 0;
   }
 
-  /** Also gives each key an entry with room for the link. */
   @Override
   public void prefetchLinks(int link) {
-    for (int index = 0; index < searchedCount; index++) {
-      long entry = getEntry(index);
-      if (entry != CacheEntry.NONE && CacheEntry.getLinkCount(entry) <= link) {
-        cache.reserveLinks(entry, link + 1);
-      } else if (entry == CacheEntry.NONE && keys.getLength(index) <= CacheEntry.MAX_KEY_BYTES) {
-        store.preload(keys.getKey(index)); // A longer key must fail its own call, and not this one.
+    boolean hasAllLinks = true;
+    for (int index = 0; index < keys.getIndexLimit(); index++) {
+      long address = findLink(getKnownEntry(index), link);
+      if (address != CacheEntry.NONE) {
+        links.addPrefetch(address);
+      } else {
+        hasAllLinks = false;
       }
     }
-    clearEntriesIfMoved();
-    links.loadTargets(entries, searchedCount, link);
+    prefetcher.loadRanges();
+    for (int index = 0; index < keys.getIndexLimit() && !hasAllLinks; index++) {
+      // A longer key must fail its own call, and not this one.
+      if (keys.hasKey(index) && keys.getLength(index) <= CacheEntry.MAX_KEY_BYTES) {
+        reserveLink(index, link);
+      }
+    }
   }
 
   @Override
-  public boolean updateLink(int index, int link, Encoder target, int valueOffset) {
-    long owner = getEntry(index);
-    if (owner == CacheEntry.NONE || CacheEntry.getLinkCount(owner) <= link) {
+  public boolean updateLink(int index, int link, int tag, Encoder target, int valueOffset) {
+    long address = findLink(findEntry(index), link);
+    if (address == CacheEntry.NONE) {
       return true;
     }
-    long predicted = links.getTarget(owner, link);
+    long predicted = links.getTarget(address);
     long entry = hashIndex.find(target, predicted);
-    links.setTarget(owner, link, entry, valueOffset);
+    links.setTarget(address, entry, valueOffset, tag);
     cache.expectEntry(entry);
     return predicted == entry || predicted == CacheEntry.NONE;
   }
 
   @Override
+  public int tryReadLinked(
+      int index, int link, int tag, Encoder keySuffix, int offset, byte[] target, int length) {
+    long address = findLink(getKnownEntry(index), link);
+    long entry =
+        address == CacheEntry.NONE || EntryLinks.getTag(address) != tag
+            ? CacheEntry.NONE
+            : links.getTarget(address);
+    if (entry == CacheEntry.NONE
+        || !CacheEntry.hasKeySuffix(entry, keySuffix)
+        || !cache.tryRecordRepeatedAccess(entry)) {
+      return NOT_LINKED;
+    }
+    EntryLinks.setOffset(address, entry, offset);
+    CacheEntry.readValue(entry, offset, target, length);
+    return CacheEntry.getValueLength(entry);
+  }
+
+  @Override
   public void clear() {
+    forgetEntries();
     super.clear();
-    searchedCount = 0;
     openLength = 0;
   }
 
-  /** Returns the address of a cell, {@link #NO_CELL} or {@link #NOT_CACHED}. */
-  private static long findCell(long entry, int columnBits) {
-    if (entry == CacheEntry.NONE || CacheEntry.getValueLength(entry) > MAX_SHORT_ROW_BYTES) {
-      return NOT_CACHED;
-    }
-    long cell = CacheEntry.getValueAddress(entry);
-    for (long end = cell + CacheEntry.getValueLength(entry); cell < end; ) {
-      int header = getHeader(cell);
+  void forgetEntries() {
+    Arrays.fill(entries, 0, Math.min(entries.length, keys.getIndexLimit()), CacheEntry.NONE);
+  }
+
+  private static long scanCells(long row, int rowLength, int columnBits) {
+    for (long cell = row, end = row + rowLength; cell < end; ) {
+      int header = NativeCells.getPrefix(cell);
       if ((header & Cells.COLUMN_MASK) == columnBits) {
         return cell;
       }
@@ -206,30 +240,44 @@ final class CachedKeyBatch extends KeyBatch {
     return NO_CELL;
   }
 
-  private static int getHeader(long cell) {
-    return (char) NativeMemory.getLong(cell);
+  /** Returns the address of the link, or {@link CacheEntry#NONE}. */
+  private static long findLink(long owner, int link) {
+    return owner == CacheEntry.NONE || CacheEntry.getLinkCount(owner) <= link
+        ? CacheEntry.NONE
+        : CacheEntry.getLinkAddress(owner, link);
+  }
+
+  private void reserveLink(int index, int link) {
+    long entry = findEntry(index);
+    if (entry == CacheEntry.NONE) {
+      store.preload(keys.getKey(index));
+    } else if (CacheEntry.getLinkCount(entry) <= link) {
+      cache.reserveLinks(entry, link + 1);
+    }
+  }
+
+  /** Returns the live entry that an earlier search has found, or {@link CacheEntry#NONE}. */
+  private long getKnownEntry(int index) {
+    long entry = index < entries.length ? entries[index] : CacheEntry.NONE;
+    return entry != CacheEntry.NONE && !CacheEntry.isDead(entry) ? entry : CacheEntry.NONE;
   }
 
   /** Returns {@link CacheEntry#NONE} if the key is not cached. */
-  private long getEntry(int index) {
-    long entry = entries[Objects.checkIndex(index, searchedCount)];
-    return entry != CacheEntry.NONE
-            && freedPageCount == cache.getFreedPageCount()
-            && !CacheEntry.isDead(entry)
-        ? entry
-        : findEntry(index);
+  private long findEntry(int index) {
+    long entry = getKnownEntry(index);
+    return entry != CacheEntry.NONE ? entry : searchEntry(index);
   }
 
-  private long findEntry(int index) {
-    clearEntriesIfMoved();
-    entries[index] = cache.find(keys.getKey(index));
+  private long searchEntry(int index) {
+    prepareEntries();
+    entries[Objects.checkIndex(index, keys.getIndexLimit())] = cache.find(keys.getKey(index));
     return entries[index];
   }
 
-  private void clearEntriesIfMoved() {
-    if (freedPageCount != cache.getFreedPageCount()) {
-      freedPageCount = cache.getFreedPageCount();
-      Arrays.fill(entries, 0, searchedCount, CacheEntry.NONE);
+  private void prepareEntries() {
+    cache.setActiveBatch(this);
+    if (entries.length < keys.getIndexLimit()) {
+      entries = Arrays.copyOf(entries, keys.getIndexLimit() + keys.getIndexLimit() / 2);
     }
   }
 }

@@ -1,6 +1,7 @@
 package dev.ebb.state.cache;
 
 import dev.ebb.api.codec.Encoder;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -12,6 +13,7 @@ public final class ChangedEntries {
   private static final int PIECE_BYTES = 32 << 10;
 
   private final DirtyList dirty;
+  private final EntryLoader loader = new EntryLoader();
 
   ChangedEntries(DirtyList dirty) {
     this.dirty = dirty;
@@ -25,11 +27,11 @@ public final class ChangedEntries {
   /** Encodes them into pieces of about 32 KiB, and sets the mark. */
   public List<Encoder> takeEntries() {
     var pieces = new ArrayList<Encoder>();
-    int index = dirty.getUnchangedCount();
-    while (index < dirty.getEntryCount()) {
+    LongArrayList entries = dirty.listChanged();
+    for (int index = 0; index < entries.size(); ) {
       var piece = new Encoder((int) Math.min(getByteCount(), PIECE_BYTES + PIECE_BYTES / 8));
-      while (index < dirty.getEntryCount() && piece.getSize() < PIECE_BYTES) {
-        CacheEntry.encode(dirty.getEntry(index++), piece);
+      while (index < entries.size() && piece.getSize() < PIECE_BYTES) {
+        CacheEntry.encode(loader.getEntry(entries, index++), piece);
       }
       pieces.add(piece);
     }

@@ -1,16 +1,21 @@
 package dev.ebb.state.cache;
 
 /**
- * Links from one entry of a task to another, which spare a read the search of the index. A link is
- * an address and an offset, followed by the generation of the address's region.
+ * Links from one entry of a task to another, which spare a read the search of the index. A link has
+ * an address and an offset, the generation of the address's region, and a tag from its user.
  *
  * <p>Freeing a page advances the generation of its regions, which invalidates all links into it
  * without visiting them. Regions share generations, so a few other links are lost too.
  */
 final class EntryLinks {
+  static final int LINK_BYTES = 16;
+
+  private static final int GENERATION_OFFSET = 8;
+  private static final int TAG_OFFSET = 12;
   private static final int GENERATION_COUNT = 1024;
+  private static final int REGION_SHIFT = Integer.numberOfTrailingZeros(SharedCache.MAX_PAGE_BYTES);
   private static final int ADDRESS_SHIFT = 16;
-  private static final int OFFSET_UNIT_BYTES = 8;
+  private static final int OFFSET_UNIT_SHIFT = 3;
   private static final int MAX_OFFSET_UNITS = (1 << ADDRESS_SHIFT) - 1;
 
   private final Prefetcher prefetcher;
@@ -21,38 +26,40 @@ final class EntryLinks {
   }
 
   /** Returns the address of an entry, which may be dead, or {@link CacheEntry#NONE}. */
-  long getTarget(long owner, int link) {
-    long address = CacheEntry.getLinkAddress(owner, link);
-    long target = NativeMemory.getLong(address) >>> ADDRESS_SHIFT;
-    return NativeMemory.getInt(address + Long.BYTES) == generations[getRegion(target)]
+  long getTarget(long link) {
+    long target = NativeMemory.getLong(link) >>> ADDRESS_SHIFT;
+    return NativeMemory.getInt(link + GENERATION_OFFSET) == generations[getRegion(target)]
         ? target
         : CacheEntry.NONE;
   }
 
-  void setTarget(long owner, int link, long target, int valueOffset) {
-    long address = CacheEntry.getLinkAddress(owner, link);
-    long offset = target == CacheEntry.NONE ? 0 : CacheEntry.locateValue(target, valueOffset);
-    NativeMemory.setLong(
-        address,
-        (target << ADDRESS_SHIFT) | Math.min(offset / OFFSET_UNIT_BYTES, MAX_OFFSET_UNITS));
-    NativeMemory.setInt(address + Long.BYTES, generations[getRegion(target)]);
+  static int getTag(long link) {
+    return NativeMemory.getInt(link + TAG_OFFSET);
   }
 
-  /** Loads the targets of the first {@code count} of {@code owners} into the CPU's cache. */
-  void loadTargets(long[] owners, int count, int link) {
-    for (int position = 0; position < count; position++) {
-      long owner = owners[position];
-      long target =
-          owner == CacheEntry.NONE || CacheEntry.getLinkCount(owner) <= link
-              ? CacheEntry.NONE
-              : getTarget(owner, link);
-      if (target != CacheEntry.NONE) {
-        long units =
-            NativeMemory.getLong(CacheEntry.getLinkAddress(owner, link)) & MAX_OFFSET_UNITS;
-        prefetcher.addRange(target, target + units * OFFSET_UNIT_BYTES);
-      }
+  void setTarget(long link, long target, int valueOffset, int tag) {
+    if (target == CacheEntry.NONE) {
+      NativeMemory.setLong(link, CacheEntry.NONE);
+      return;
     }
-    prefetcher.loadRanges();
+    setOffset(link, target, valueOffset);
+    NativeMemory.setInt(link + GENERATION_OFFSET, generations[getRegion(target)]);
+    NativeMemory.setInt(link + TAG_OFFSET, tag);
+  }
+
+  /** Changes which part of its present {@code target} the link predicts. */
+  static void setOffset(long link, long target, int valueOffset) {
+    int units = CacheEntry.locateValue(target, valueOffset) >>> OFFSET_UNIT_SHIFT;
+    NativeMemory.setLong(link, target << ADDRESS_SHIFT | Math.min(units, MAX_OFFSET_UNITS));
+  }
+
+  /** Has {@link Prefetcher#loadRanges} load what the link predicts. */
+  void addPrefetch(long link) {
+    long target = getTarget(link);
+    if (target != CacheEntry.NONE) {
+      long units = NativeMemory.getLong(link) & MAX_OFFSET_UNITS;
+      prefetcher.addRange(target, target + (units << OFFSET_UNIT_SHIFT));
+    }
   }
 
   void invalidatePage(Page page) {
@@ -62,6 +69,6 @@ final class EntryLinks {
   }
 
   private static int getRegion(long address) {
-    return (int) Long.divideUnsigned(address, SharedCache.MAX_PAGE_BYTES) & (GENERATION_COUNT - 1);
+    return (int) (address >>> REGION_SHIFT) & (GENERATION_COUNT - 1);
   }
 }

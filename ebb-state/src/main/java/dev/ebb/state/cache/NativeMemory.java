@@ -20,8 +20,7 @@ final class NativeMemory {
   static final int LINE_BYTES = 64;
 
   private static final long ARRAY_BASE = UnsafeApi.arrayBaseOffset(byte[].class);
-  private static final boolean IS_LITTLE_ENDIAN =
-      ByteOrder.nativeOrder().equals(ByteOrder.LITTLE_ENDIAN);
+  static final boolean IS_LITTLE_ENDIAN = ByteOrder.nativeOrder().equals(ByteOrder.LITTLE_ENDIAN);
 
   private static final int MAX_WORD_COPY_BYTES = 64;
   private static final Cleaner CLEANER = Cleaner.create();
@@ -32,12 +31,14 @@ final class NativeMemory {
   NativeMemory() {
     var allocations = new Long2LongOpenHashMap();
     sizesByAddress = allocations;
-    CLEANER.register(this, () -> allocations.keySet().forEach(UnsafeApi::freeMemory));
+    CLEANER.register(this, () -> allocations.keySet().forEach(NativeMemory::freeAligned));
   }
 
-  /** Returns the address of {@code byteCount} uninitialized bytes. */
+  /** Returns the address of {@code byteCount} uninitialized bytes, which start a cache line. */
   synchronized long allocate(long byteCount) {
-    long address = UnsafeApi.allocateMemory(byteCount + Prefetcher.OVERREAD_BYTES);
+    long start = UnsafeApi.allocateMemory(LINE_BYTES + byteCount + Prefetcher.OVERREAD_BYTES);
+    long address = (start + LINE_BYTES) & -LINE_BYTES;
+    setLong(address - Long.BYTES, start); // malloc aligns to at least eight bytes.
     sizesByAddress.put(address, byteCount);
     allocatedBytes += byteCount;
     return address;
@@ -49,7 +50,7 @@ final class NativeMemory {
       throw new IllegalStateException("address " + address + " is not allocated");
     }
     allocatedBytes -= byteCount;
-    UnsafeApi.freeMemory(address);
+    freeAligned(address);
   }
 
   synchronized long getAllocatedBytes() {
@@ -58,6 +59,10 @@ final class NativeMemory {
 
   static byte getByte(long address) {
     return UnsafeApi.getByte(address);
+  }
+
+  static void setByte(long address, byte value) {
+    UnsafeApi.putByte(address, value);
   }
 
   static int getInt(long address) {
@@ -99,6 +104,10 @@ final class NativeMemory {
 
   static void clear(long address, int length) {
     UnsafeApi.setMemory(address, length, (byte) 0);
+  }
+
+  private static void freeAligned(long address) {
+    UnsafeApi.freeMemory(getLong(address - Long.BYTES));
   }
 
   /** Copies a short range as its first and last words, which may overlap, and without a loop. */

@@ -7,7 +7,10 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The pages of one task. New entries and entries that survived a sweep fill separate pages. */
+/**
+ * The pages of one task. New entries and entries that survived a sweep fill separate pages. So do
+ * the entries with links, which are hot and start at cache lines.
+ */
 final class PageAllocator {
   /** Small entries are kept apart, so that many hot ones share an entry of the CPU's TLB. */
   private static final int MAX_SMALL_ENTRY_BYTES = 256;
@@ -15,13 +18,14 @@ final class PageAllocator {
   private static final int MIN_PAGE_BYTES = 2 << 10;
   private static final int NEW_PAGES_INDEX = 0;
   private static final int SURVIVOR_PAGES_INDEX = 2;
+  private static final int LINKED_PAGES_INDEX = 4;
 
   private final SharedCache shared;
   private final TaskCache owner;
   private final LinkedHashSet<Page> pages = new LinkedHashSet<>();
 
   /** Pairs of a page for small entries and one for the others. */
-  private final @Nullable Page[] openPages = new Page[4];
+  private final @Nullable Page[] openPages = new Page[6];
 
   private long allocatedBytes;
 
@@ -31,17 +35,15 @@ final class PageAllocator {
   }
 
   /** Returns room for a new entry. A large one gets a page of exactly its size. */
-  long allocateEntry(int size) {
-    return allocateNewEntry(NEW_PAGES_INDEX, size);
+  long allocateEntry(int size, boolean hasLinks) {
+    shared.recordGrowth(size);
+    return size > shared.pageBytes / 4
+        ? allocatePage(size).allocateEntry(size)
+        : allocateInOpenPage(hasLinks ? LINKED_PAGES_INDEX : NEW_PAGES_INDEX, size);
   }
 
-  /** Like {@link #allocateEntry}, among the survivors. */
-  long allocateHotEntry(int size) {
-    return allocateNewEntry(SURVIVOR_PAGES_INDEX, size);
-  }
-
-  long allocateSurvivor(int size) {
-    return allocateInOpenPage(SURVIVOR_PAGES_INDEX, size);
+  long allocateSurvivor(int size, boolean hasLinks) {
+    return allocateInOpenPage(hasLinks ? LINKED_PAGES_INDEX : SURVIVOR_PAGES_INDEX, size);
   }
 
   /** Stops adding entries to {@code page}. */
@@ -63,13 +65,6 @@ final class PageAllocator {
 
   long getAllocatedBytes() {
     return allocatedBytes;
-  }
-
-  private long allocateNewEntry(int pairIndex, int size) {
-    shared.recordGrowth(size);
-    return size > shared.pageBytes / 4
-        ? allocatePage(size).allocateEntry(size)
-        : allocateInOpenPage(pairIndex, size);
   }
 
   private long allocateInOpenPage(int pairIndex, int size) {

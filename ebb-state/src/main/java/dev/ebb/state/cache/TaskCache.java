@@ -28,11 +28,11 @@ public final class TaskCache {
   private final EntryLinks links = new EntryLinks(prefetcher);
   private final ScratchBuffers buffers = new ScratchBuffers();
   private final Encoder reportedWrite = buffers.createEncoder();
+  private @Nullable CachedKeyBatch activeBatch;
   private @Nullable HotEntryExport export;
   private @Nullable Consumer<Bytes> writeObserver;
   private int startedFlushCount;
   private int finishedFlushCount;
-  private long freedPageCount;
   private long expectedEntry = CacheEntry.NONE;
 
   public TaskCache(SharedCache shared) {
@@ -99,7 +99,7 @@ public final class TaskCache {
 
   /** Returns a batch that leaves the keys that are not cached to {@code store}. */
   public KeyBatch createKeyBatch(TaskStore store, MissListener misses) {
-    return new CachedKeyBatch(store, this, index, prefetcher, links, misses);
+    return new CachedKeyBatch(store, this, index, undoLog, prefetcher, links, misses);
   }
 
   public void addPrefetch(Encoder key, int valueOffset) {
@@ -285,6 +285,20 @@ public final class TaskCache {
     CacheEntry.recordAccess(entry, shared.getTime());
   }
 
+  /**
+   * Counts an access to {@code entry} if that is all that {@link #find} and its callers would do:
+   * the entry is live, and has been used lately.
+   */
+  boolean tryRecordRepeatedAccess(long entry) {
+    if (CacheEntry.isDead(entry)
+        || CacheEntry.getAccessCount(entry) == 0
+        || CacheEntry.getIdleTime(entry, shared.getTime()) >= HotEntryExport.HOT_TIME_UNITS) {
+      return false;
+    }
+    recordAccess(entry);
+    return true;
+  }
+
   /** Lets the transaction change the value of {@code entry} in place. */
   void prepareOverwrite(long entry) {
     undoLog.recordOverwrite(entry);
@@ -299,17 +313,22 @@ public final class TaskCache {
     if (CacheEntry.isDirty(entry)) {
       dirty.markModified(entry); // An export has counted the old size.
     }
-    // Such entries are hot, so they are kept dense, and away from those that resizes leave behind.
-    int size = CacheEntry.computeCopySize(entry, linkCount) + LINKED_SPARE_BYTES;
-    long copy = pages.allocateHotEntry(size);
+    int size = CacheEntry.computeCopySize(entry, linkCount, LINKED_SPARE_BYTES);
+    long copy = pages.allocateEntry(size, /* hasLinks= */ true);
     CacheEntry.copyContent(entry, copy, size);
     CacheEntry.setLinkCount(copy, linkCount);
     replaceEntry(entry, copy);
   }
 
-  /** Returns a number that changes whenever the address of an entry may have become invalid. */
-  long getFreedPageCount() {
-    return freedPageCount;
+  /** Only the active batch may hold addresses, so that freeing a page can invalidate them. */
+  @SuppressWarnings("ReferenceEquality")
+  void setActiveBatch(@Nullable CachedKeyBatch batch) {
+    if (activeBatch != batch) {
+      if (activeBatch != null) {
+        activeBatch.forgetEntries();
+      }
+      activeBatch = batch;
+    }
   }
 
   /**
@@ -352,7 +371,7 @@ public final class TaskCache {
   private void freePage(Page page) {
     links.invalidatePage(page);
     pages.free(page);
-    freedPageCount++;
+    setActiveBatch(null);
     expectedEntry = CacheEntry.NONE;
   }
 
@@ -369,7 +388,7 @@ public final class TaskCache {
 
   private void moveEntry(long entry) {
     int size = CacheEntry.getSize(entry);
-    long copy = pages.allocateSurvivor(size);
+    long copy = pages.allocateSurvivor(size, CacheEntry.getLinkCount(entry) > 0);
     NativeMemory.copy(entry, copy, size);
     replaceEntry(entry, copy);
   }
@@ -415,7 +434,7 @@ public final class TaskCache {
           "state key has " + key.getSize() + " bytes, the limit is " + CacheEntry.MAX_KEY_BYTES);
     }
     int size = CacheEntry.computeSize(key.getSize(), valueCapacity, linkCount);
-    long entry = pages.allocateEntry(size);
+    long entry = pages.allocateEntry(size, linkCount > 0);
     CacheEntry.initialize(entry, size, key, accessTime);
     return entry;
   }

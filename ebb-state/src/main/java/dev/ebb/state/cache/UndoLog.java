@@ -10,7 +10,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The writes of a transaction. It holds addresses, so no entry may move while it is not empty. */
 final class UndoLog {
-  /** A record is the written entry, the previous entry, and the latter's state and value length. */
+  /**
+   * A record is the written entry, the previous entry, and the latter's state and value length.
+   * That of a range has its negated address and its length instead.
+   */
   private static final int RECORD_LONGS = 3;
 
   private static final int INITIAL_RECORD_COUNT = 16;
@@ -20,11 +23,16 @@ final class UndoLog {
 
   private static final long MAX_REPLACED_BYTES = 4 << 20;
 
+  /** Holds a few cells. Later writes of a transaction save their whole entries. */
+  private static final int MAX_RANGE_WORDS = 32;
+
   private final HashIndex index;
   private final DirtyList dirty;
   private final Encoder oldValues;
   private long[] records = new long[INITIAL_RECORD_COUNT * RECORD_LONGS];
   private int end;
+  private final long[] oldRanges = new long[MAX_RANGE_WORDS];
+  private int rangeEnd;
   private long replacedBytes;
 
   /** The written entries of the records before {@link #indexedEnd}, in a large transaction. */
@@ -56,11 +64,35 @@ final class UndoLog {
 
   /** Records that the value of {@code entry} is about to be overwritten in place. */
   void recordOverwrite(long entry) {
-    if (end > 0 && (records[end - RECORD_LONGS] == entry || (isLarge() && isSaved(entry)))) {
+    if (end > 0 && (savesEntry(end - RECORD_LONGS, entry) || (isLarge() && isSaved(entry)))) {
       return; // Undoing an earlier record also undoes this write.
     }
     addRecord(entry, entry, CacheEntry.getState(entry), CacheEntry.getValueLength(entry));
     CacheEntry.appendValue(entry, oldValues);
+  }
+
+  /**
+   * Records that a range of the value of {@code entry} is about to be overwritten, and marks the
+   * entry as modified. Returns false, and does neither, if the log has no room.
+   */
+  boolean tryRecordRange(long entry, long address, int length) {
+    int start = rangeEnd;
+    int wordCount = countWords(length);
+    if (start + wordCount > MAX_RANGE_WORDS) {
+      return false;
+    }
+    for (int index = 0; index < wordCount; index++) {
+      oldRanges[start + index] = NativeMemory.getLong(address + (long) index * Long.BYTES);
+    }
+    addRecord(entry, -address, CacheEntry.getState(entry), length);
+    rangeEnd = start + wordCount;
+    dirty.markModified(entry);
+    return true;
+  }
+
+  /** Undoes the write that has followed {@link #tryRecordRange}, and keeps its record. */
+  void restoreLastRange() {
+    restoreRange(end - RECORD_LONGS);
   }
 
   boolean isEmpty() {
@@ -76,6 +108,7 @@ final class UndoLog {
 
   void clear() {
     end = 0;
+    rangeEnd = 0;
     oldValues.clear();
     replacedBytes = 0;
     if (savedEntries != null) {
@@ -97,7 +130,11 @@ final class UndoLog {
         CacheEntry.setState(entry, CacheEntry.DEAD);
         continue;
       }
-      if (previous == entry) {
+      if (previous < 0) {
+        restoreRange(end);
+        rangeEnd -= countWords((int) records[end + 2]);
+        previous = entry;
+      } else if (previous == entry) {
         restoreValue(entry, (int) records[end + 2]);
       } else {
         dirty.replace(entry, previous);
@@ -119,6 +156,28 @@ final class UndoLog {
     }
   }
 
+  /** The rest of the last saved word may belong to a link or another entry, so it is left out. */
+  private void restoreRange(int position) {
+    int length = (int) records[position + 2];
+    int start = rangeEnd - countWords(length);
+    for (int index = 0; index < length; index++) {
+      long word = oldRanges[start + index / Long.BYTES];
+      NativeMemory.setByte(-records[position + 1] + index, (byte) (word >>> (index * Byte.SIZE)));
+    }
+  }
+
+  private static int countWords(int byteCount) {
+    return (byteCount + Long.BYTES - 1) >>> 3;
+  }
+
+  private boolean savesEntry(int position, long entry) {
+    return records[position] == entry && !isRange(position);
+  }
+
+  private boolean isRange(int position) {
+    return records[position + 1] < 0;
+  }
+
   private boolean isLarge() {
     return (long) end * Long.BYTES + oldValues.getSize() > MAX_UNINDEXED_BYTES;
   }
@@ -128,7 +187,9 @@ final class UndoLog {
       savedEntries = new LongOpenHashSet();
     }
     for (; indexedEnd < end; indexedEnd += RECORD_LONGS) {
-      savedEntries.add(records[indexedEnd]);
+      if (!isRange(indexedEnd)) {
+        savedEntries.add(records[indexedEnd]);
+      }
     }
     return savedEntries.contains(entry);
   }

@@ -28,17 +28,22 @@ class EntryLinksTest {
     cache.write(encodeKey(0), new byte[1], 0, 1);
     cache.commit();
     cache.insertClean(encodeKey(1), new byte[targetLength], 0, targetLength);
+    batch.getKeys().reserveIndexes(1);
     batch.getKeys().beginKey().writeByte(0);
-    batch.getKeys().finishKey();
-    batch.findAddedKeys();
+    batch.getKeys().finishKey(0);
+    batch.findKeys(0, 1);
     batch.prefetchLinks(0);
-    batch.updateLink(0, 0, encodeKey(1), 0);
+    batch.updateLink(0, 0, /* tag= */ 0, encodeKey(1), 0);
 
     shared.evictEntries();
 
     assertThat(cache.contains(encodeKey(1))).isFalse();
-    assertThat(batch.updateLink(0, 0, encodeKey(0), 0)).as("it predicts nothing").isTrue();
-    assertThat(batch.updateLink(0, 0, encodeKey(1), 0)).as("the link is still in use").isFalse();
+    assertThat(batch.updateLink(0, 0, /* tag= */ 0, encodeKey(0), 0))
+        .as("it predicts nothing")
+        .isTrue();
+    assertThat(batch.updateLink(0, 0, /* tag= */ 0, encodeKey(1), 0))
+        .as("the link is still in use")
+        .isFalse();
   }
 
   private static Encoder encodeKey(int id) {

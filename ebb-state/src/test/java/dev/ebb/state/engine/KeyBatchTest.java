@@ -9,7 +9,7 @@ import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.state.Cells;
 import dev.ebb.state.KeyBatch;
-import java.util.Arrays;
+import dev.ebb.state.cache.NativeCells;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -49,24 +49,41 @@ final class KeyBatchTest {
   }
 
   @Test
-  void overwritesOnlyACellOfTheSameColumnAndLength() {
+  void findsAndOverwritesACellAtItsAddress() {
     client.runTransaction(
         () -> client.store.put(encodeKey(0), new byte[] {1, (byte) 0x82, 9, 5, 1, 2, 9, 6}, 0, 8));
-    beginBatch(0);
-    byte[] content = new byte[Cells.MAX_CONTENT_BYTES];
+    beginBatch(0, 1);
+    long cell = batch.findCell(0, Cells.createHeader(1, 0));
 
-    assertThat(batch.tryOverwriteCell(0, createCell(1, 9, 7, 7))).isFalse();
-    assertThat(batch.tryOverwriteCell(0, createCell(2, 9, 7))).isFalse();
-    assertThat(batch.tryOverwriteCell(0, createCell(1, 9, 7))).isTrue();
-
-    assertThat(batch.tryCopyCell(0, 2, (byte) 9, content)).isEqualTo(KeyBatch.NO_CELL);
-    assertThat(batch.tryCopyCell(0, 1, (byte) 8, content)).isEqualTo(KeyBatch.NOT_CACHED);
-    assertThat(batch.tryCopyCell(0, 257, (byte) 9, content)).isOne();
-    assertThat(content[0]).isEqualTo((byte) 5);
-    assertThat(batch.tryCopyCell(0, 1, (byte) 9, content)).isOne();
-    assertThat(content[0]).isEqualTo((byte) 7);
+    assertThat(batch.findCell(0, Cells.createHeader(257, 0))).isEqualTo(cell - 4);
+    assertThat(batch.findCell(0, Cells.createHeader(2, 0))).isEqualTo(KeyBatch.NO_CELL);
+    assertThat(batch.findCell(1, Cells.createHeader(1, 0))).isEqualTo(KeyBatch.NOT_CACHED);
+    assertThat(batch.tryPrepareOverwrite(0, cell + 3, 1)).isTrue();
+    NativeCells.setByte(cell + 3, (byte) 7);
+    assertThat(client.getNow(encodeKey(0)).toByteArray()).endsWith(9, 7);
     client.store.rollback();
     assertThat(readStored(0).toByteArray()).endsWith(9, 6);
+  }
+
+  @Test
+  void readsThroughALinkOnlyWithItsTagAndKeySuffix() {
+    client.putRange(0, 3, 10);
+    beginBatch(0);
+    batch.prefetchLinks(0);
+    batch.updateLink(0, 0, /* tag= */ 5, encodeKey(1), 0);
+    Bytes expected = readStored(1);
+    byte[] content = new byte[10];
+
+    assertThat(batch.tryReadLinked(0, 0, 4, encodeKey(1), 0, content, 10))
+        .isEqualTo(KeyBatch.NOT_LINKED);
+    assertThat(batch.tryReadLinked(0, 0, 5, encodeKey(2), 0, content, 10))
+        .isEqualTo(KeyBatch.NOT_LINKED);
+    assertThat(batch.tryReadLinked(0, 0, 5, encodeKey(1), 0, content, 10)).isEqualTo(10);
+    assertThat(Bytes.wrap(content)).isEqualTo(expected);
+    client.putRange(1, 2, 500);
+    assertThat(batch.tryReadLinked(0, 0, 5, encodeKey(1), 0, content, 10))
+        .as("the target has been replaced")
+        .isEqualTo(KeyBatch.NOT_LINKED);
   }
 
   @Test
@@ -74,30 +91,23 @@ final class KeyBatchTest {
     client.putRange(0, 3, 10);
     beginBatch(0);
     batch.prefetchLinks(0);
-    batch.updateLink(0, 0, encodeKey(1), 0);
+    batch.updateLink(0, 0, /* tag= */ 0, encodeKey(1), 0);
 
-    assertThat(batch.updateLink(0, 0, encodeKey(1), 0)).isTrue();
-    assertThat(batch.updateLink(0, 0, encodeKey(2), 0)).isFalse();
-    assertThat(batch.updateLink(0, 0, encodeKey(2), Integer.MAX_VALUE)).isTrue();
+    assertThat(batch.updateLink(0, 0, /* tag= */ 0, encodeKey(1), 0)).isTrue();
+    assertThat(batch.updateLink(0, 0, /* tag= */ 0, encodeKey(2), 0)).isFalse();
+    assertThat(batch.updateLink(0, 0, /* tag= */ 0, encodeKey(2), Integer.MAX_VALUE)).isTrue();
     batch.prefetchLinks(0);
     client.assertRange(0, 3, 10);
   }
 
-  private static Encoder createCell(int column, int... content) {
-    var cell = new Encoder();
-    int offset = cell.extend(Cells.HEADER_BYTES);
-    Cells.writeHeader(cell.getArray(), offset, Cells.createHeader(column, content.length));
-    Arrays.stream(content).forEach(cell::writeByte);
-    return cell;
-  }
-
   private void beginBatch(int... ids) {
     batch.clear();
-    for (int id : ids) {
-      batch.getKeys().beginKey().writeVarLong(id);
-      batch.getKeys().finishKey();
+    batch.getKeys().reserveIndexes(ids.length);
+    for (int index = 0; index < ids.length; index++) {
+      batch.getKeys().beginKey().writeVarLong(ids[index]);
+      batch.getKeys().finishKey(index);
     }
-    batch.findAddedKeys();
+    batch.findKeys(0, ids.length);
   }
 
   /** Changes the row, reads and changes an entry that it links to, and may undo all of it. */
@@ -114,7 +124,7 @@ final class KeyBatchTest {
           }
           int target = ROW_COUNT + 2 * row + (random.nextInt(8) == 0 ? 1 : 0);
 
-          batch.updateLink(index, link, encodeKey(target), random.nextInt(3000));
+          batch.updateLink(index, link, /* tag= */ 0, encodeKey(target), random.nextInt(3000));
           assertThat(client.getNow(encodeKey(target))).isEqualTo(model.get(target));
           if (random.nextInt(4) == 0) {
             Bytes value = createValue(seed, 1 + random.nextInt(1000));
