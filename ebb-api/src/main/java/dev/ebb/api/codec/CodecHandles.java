@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * @param dryWriter returns the writer of a {@link DryRun}
  */
 record CodecHandles(
+    CodecShape shape,
     MethodHandle writer,
     MethodHandle reader,
     Supplier<Schema> schema,
@@ -37,6 +38,8 @@ record CodecHandles(
     Supplier<MethodHandle> dryWriter) {
   /** A codec that {@link #compile} has defined. */
   interface Compiled {
+    CodecShape getShape();
+
     @Nullable Codec<?> deriveRowCodec(Schema schema);
 
     Codec<?> getDryCodec();
@@ -65,6 +68,11 @@ record CodecHandles(
       return dryCodec.get();
     }
 
+    @Override
+    public CodecShape getShape() {
+      return handles.shape;
+    }
+
     private @Nullable Codec<?> compileRowCodec(Schema schema) {
       CodecHandles row = handles.rowFactory.apply(schema);
       if (row == null) {
@@ -83,6 +91,7 @@ record CodecHandles(
 
   static CodecHandles ofCodec(Codec<?> codec, Class<?> type) {
     return new CodecHandles(
+            new CodecShape.OfCodec(codec),
             InlinedCodecs.createWriter(codec),
             InlinedCodecs.createReader(codec),
             codec::getSchema,
@@ -134,6 +143,8 @@ record CodecHandles(
             methodType(type, Decoder.class),
             new int[readers.length]);
     return new CodecHandles(
+        new CodecShape.OfRecord(
+            constructor, accessors, components.stream().map(CodecHandles::shape).toList()),
         joinWriters(type, accessors, order, index -> components.get(index).writer),
         reader,
         LegacyForm.cachePerForm(() -> createRecordSchema(type, components)),
@@ -209,12 +220,13 @@ record CodecHandles(
   }
 
   CodecHandles withWriter(MethodHandle newWriter) {
-    return new CodecHandles(newWriter, reader, schema, rowFactory, dryWriter);
+    return new CodecHandles(shape, newWriter, reader, schema, rowFactory, dryWriter);
   }
 
   private CodecHandles convertTo(Class<?> type) {
     MethodType writerType = methodType(void.class, type, Encoder.class);
     return new CodecHandles(
+        shape,
         writer.asType(writerType),
         reader.asType(methodType(type, Decoder.class)),
         schema,

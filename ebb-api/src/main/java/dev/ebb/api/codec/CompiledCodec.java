@@ -19,6 +19,11 @@ final class CompiledCodec implements Codec<Object>, CodecHandles.Compiled {
       getClassData(CodecHandles.Compiled.class, 4);
 
   @Override
+  public CodecShape getShape() {
+    return VARIANTS.getShape();
+  }
+
+  @Override
   public @Nullable Codec<?> deriveRowCodec(Schema schema) {
     return VARIANTS.deriveRowCodec(schema);
   }

@@ -141,7 +141,13 @@ final class PlainClassContent implements ObjectCodec.Content {
             .bindTo(classFields);
     MethodHandle reader = MethodHandles.foldArguments(filler, creator);
     return FunctionCodec.eraseType(
-        new CodecHandles(writer, reader, Schema.Opaque::new, _ -> null, () -> writer)
+        new CodecHandles(
+                new CodecShape.Opaque(),
+                writer,
+                reader,
+                Schema.Opaque::new,
+                _ -> null,
+                () -> writer)
             .compile(type));
   }
 }

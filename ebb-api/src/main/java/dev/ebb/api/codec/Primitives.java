@@ -21,6 +21,7 @@ final class Primitives {
     String suffix = prefix + Character.toUpperCase(name.charAt(0)) + name.substring(1);
     boolean isVarint = List.of(char.class, short.class, int.class, long.class).contains(primitive);
     return new CodecHandles(
+        new CodecShape.OfPrimitive(primitive),
         CodecHandles.findStatic(
             Primitives.class, "write" + suffix, void.class, primitive, Encoder.class),
         CodecHandles.findStatic(Primitives.class, "read" + suffix, primitive, Decoder.class),

@@ -2,12 +2,15 @@ package dev.ebb.runtime.keyed;
 
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Decoder;
+import dev.ebb.api.codec.FixedRow;
 import dev.ebb.api.state.ValueState;
 import dev.ebb.runtime.jit.ClassCopies;
 import dev.ebb.runtime.schema.TaggedCodec;
 import dev.ebb.state.Cells;
 import dev.ebb.state.KeyBatch;
+import dev.ebb.state.cache.NativeCells;
 import java.lang.invoke.MethodHandles;
+import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 public class StoredValue<V> implements ValueState<V>, Prefetchable {
   private static final ClassCopies<?> TAGGED_VALUES =
       new ClassCopies<>(MethodHandles.lookup(), StoredValue.class, TaggedValueTemplate.class);
+  private static final ClassCopies<?> FIXED_VALUES =
+      new ClassCopies<>(MethodHandles.lookup(), StoredValue.class, FixedValueTemplate.class);
   private static final int NO_COLUMN = -1;
 
   final ValueRows rows;
@@ -63,9 +68,23 @@ public class StoredValue<V> implements ValueState<V>, Prefetchable {
   /** Returns an equivalent instance that is faster to use, and slower to create. */
   @SuppressWarnings("unchecked") // The copy gets this instance's codec.
   final StoredValue<V> specialize() {
-    return codec instanceof TaggedCodec<V> tagged && tagged.hasShortTag()
-        ? (StoredValue<V>) TAGGED_VALUES.createInstance(tagged.getBodyCodec(), this, tagged)
-        : this;
+    if (!(codec instanceof TaggedCodec<V> tagged) || !tagged.hasShortTag()) {
+      return this;
+    }
+    Codec<V> rowCodec = tagged.rowCodec();
+    FixedRow row =
+        rowCodec == null || !rows.hasAddresses()
+            ? null
+            : FixedRow.find(rowCodec, tagged.codec().getSchema()).orElse(null);
+    return (StoredValue<V>)
+        (row == null
+            ? TAGGED_VALUES.createInstance(tagged.getBodyCodec(), this, tagged)
+            : FIXED_VALUES.createInstanceWithConstants(
+                row.content(),
+                () -> listConstants(row),
+                this,
+                tagged.getMarker(),
+                row.isNullable()));
   }
 
   @Override
@@ -81,8 +100,7 @@ public class StoredValue<V> implements ValueState<V>, Prefetchable {
 
   @Override
   public void set(V value) {
-    codec.encode(value, rows.beginNewValue());
-    storeNewValue();
+    setEncoded(value);
   }
 
   @Override
@@ -124,6 +142,11 @@ public class StoredValue<V> implements ValueState<V>, Prefetchable {
         : defaults.get();
   }
 
+  final void setEncoded(V value) {
+    codec.encode(value, rows.beginNewValue());
+    storeNewValue();
+  }
+
   /** Stores what has been appended to {@link ValueRows#beginNewValue}. */
   final void storeNewValue() {
     if (rows.getNewValueLength() <= ValueRows.MAX_VALUE_BYTES && tryCreateColumn()) {
@@ -133,6 +156,11 @@ public class StoredValue<V> implements ValueState<V>, Prefetchable {
       selectOwnEntry().putRaw(rows.getNewValue());
       removeFromRow();
     }
+  }
+
+  private static List<?> listConstants(FixedRow row) {
+    FixedRow.Accessors accessors = row.createAccessors(NativeCells.class);
+    return List.of(accessors.reader(), accessors.writer(), row.getWidth());
   }
 
   private @Nullable Decoder openCell(long address) {

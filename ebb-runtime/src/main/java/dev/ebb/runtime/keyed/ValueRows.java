@@ -3,6 +3,7 @@ package dev.ebb.runtime.keyed;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
+import dev.ebb.api.codec.FixedRow;
 import dev.ebb.state.Cells;
 import dev.ebb.state.KeyBatch;
 import dev.ebb.state.StateUnavailableException;
@@ -32,6 +33,7 @@ final class ValueRows {
   private final RowCursors cursors;
   private final Decoder decoder = Decoder.createCopying();
   private final byte[] content = new byte[MAX_VALUE_BYTES];
+  private final FixedRow.Buffers buffers = new FixedRow.Buffers();
   private final Encoder newCell;
   private int rowLength;
   private int cellLength;
@@ -56,6 +58,10 @@ final class ValueRows {
       cell += HEADER_BYTES + length;
     }
     return Bytes.wrap(copy);
+  }
+
+  FixedRow.Buffers getBuffers() {
+    return buffers;
   }
 
   boolean hasAddresses() {
