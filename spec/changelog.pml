@@ -59,7 +59,7 @@ inline changeOwner() {
   capturedStart = NONE
 }
 
-/* Replay.hasChangelog and TaskExecution.runStep */
+/* Replay.hasChangelog and BlockExecutor.runStep */
 inline replayLog(firstBlock, firstStoreId, isOtherSeries) {
   lastStoreId++;
   storeId = firstStoreId;

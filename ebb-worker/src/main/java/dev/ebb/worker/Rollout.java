@@ -12,7 +12,8 @@ import dev.ebb.deploy.LoadedPipeline;
 import dev.ebb.deploy.PipelineVersions;
 import dev.ebb.runtime.graph.Speculation;
 import dev.ebb.runtime.operator.UserCode;
-import dev.ebb.worker.context.TaskServices;
+import dev.ebb.worker.context.PipelineContext;
+import dev.ebb.worker.context.WorkerResources;
 import dev.ebb.worker.ownership.TaskTable;
 import dev.ebb.worker.ownership.WorkerServices;
 import dev.ebb.worker.speculation.KeyComparison;
@@ -43,7 +44,8 @@ final class Rollout implements AutoCloseable {
   /** A worker with more tasks than this upgrades several in each step. */
   private static final int MAX_STEP_COUNT = 20;
 
-  private final TaskServices services;
+  private final WorkerResources resources;
+  private final PipelineContext pipeline;
   private final EventLoop loop;
   private final ControlPlane control;
   private final PipelineVersions versions;
@@ -66,8 +68,9 @@ final class Rollout implements AutoCloseable {
     this.onVersionChanged = onVersionChanged;
     loop = worker.loop();
     control = worker.control();
-    services = worker.taskServices();
-    versions = services.versions();
+    resources = worker.resources();
+    pipeline = worker.pipeline();
+    versions = pipeline.versions();
     steps = new AlignedTimer(loop, STEP_INTERVAL, this::runStep);
   }
 
@@ -110,7 +113,12 @@ final class Rollout implements AutoCloseable {
         next.mayChangeKeys()
             ? CompletableFuture.completedFuture(Optional.<KeyComparison.Mismatch>empty())
             : KeyComparison.findMismatch(
-                services, table::listTasks, loaded, longestCall.get(), () -> isReplaced(next)),
+                resources,
+                pipeline,
+                table::listTasks,
+                loaded,
+                longestCall.get(),
+                () -> isReplaced(next)),
         mismatch ->
             mismatch.ifPresentOrElse(
                 found -> reportMismatch(next, found), () -> warmUpCandidate(next, loaded)));
@@ -122,7 +130,7 @@ final class Rollout implements AutoCloseable {
     if (!isCancelled.getAsBoolean()) {
       awaitTrial(
           next,
-          WarmUp.runCandidate(services, table.listTasks(), loaded, isCancelled),
+          WarmUp.runCandidate(resources, pipeline, table.listTasks(), loaded, isCancelled),
           _ -> reportLoad(next, null));
     }
   }
@@ -204,10 +212,12 @@ final class Rollout implements AutoCloseable {
     int version = versions.getLayout().version();
     List<Task> tasks = table.listTasks();
     tasks.stream()
-        .filter(task -> task.getVersion() < version)
+        .filter(task -> task.getExecutor().getVersion() < version)
         .limit(Math.ceilDiv(tasks.size(), MAX_STEP_COUNT))
-        .forEach(Task::upgradeVersion);
+        .forEach(task -> task.getTurns().upgradeVersion());
     versions.releaseVersionsBefore(
-        tasks.stream().mapToInt(Task::getOldestNeededVersion).reduce(version, Math::min));
+        tasks.stream()
+            .mapToInt(task -> task.getExecutor().getBinding().getVersion())
+            .reduce(version, Math::min));
   }
 }

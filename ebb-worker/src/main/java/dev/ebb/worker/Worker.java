@@ -28,9 +28,11 @@ import dev.ebb.state.engine.StateEngine;
 import dev.ebb.worker.calls.OverdueCallRegistry;
 import dev.ebb.worker.commit.GroupCommit;
 import dev.ebb.worker.commit.Ticker;
+import dev.ebb.worker.context.ClientConnectivity;
 import dev.ebb.worker.context.ClientOutage;
 import dev.ebb.worker.context.FlushRequest;
-import dev.ebb.worker.context.TaskServices;
+import dev.ebb.worker.context.PipelineContext;
+import dev.ebb.worker.context.WorkerResources;
 import dev.ebb.worker.external.ExternalValueCache;
 import dev.ebb.worker.format.Compression;
 import dev.ebb.worker.forwarding.ForwarderMonitor;
@@ -127,15 +129,16 @@ public final class Worker implements AutoCloseable {
     peerBytesMeter = new PeerBytesMeter(network, control);
     uptime = new UptimeMeter(loop, !control.getSelf().hasNoOutage());
     services = createServices(environment, versions);
-    TaskServices taskServices = services.taskServices();
-    groupCommit = taskServices.groupCommit();
+    WorkerResources resources = services.resources();
+    groupCommit = resources.groupCommit();
     readBarrier = new ReadBarrier(loop, groupCommit);
     ticker = new Ticker(loop, control::getTickSchedule, groupCommit, this::tick);
     table = new TaskTable(services, environment.checkpointInterval());
     services.background().setForeground(this::getForeground);
     handoffs =
         new Handoffs(
-            taskServices,
+            resources,
+            services.pipeline(),
             environment.systemLoop(),
             network,
             control,
@@ -167,14 +170,14 @@ public final class Worker implements AutoCloseable {
             table,
             readBarrier,
             isolation,
-            taskServices.metrics(),
+            resources.metrics(),
             ticker,
-            taskServices.tracer());
+            resources.tracer());
     reporting = new AlignedTimer(loop, REPORT_INTERVAL, this::publishReport);
     rollout =
         new Rollout(services, table, topicService::updateTopics, this::close, this::getLongestCall);
     rollout.followDeployment();
-    RunningTasks runningTasks = taskServices.scheduler().getCores().getRunningTasks();
+    RunningTasks runningTasks = resources.scheduler().getCores().getRunningTasks();
     watchdog = new Watchdog(environment, control, runningTasks, versions);
     callSampler = new CallSampler(environment.systemLoop(), runningTasks);
     startTicksUnlessStandby();
@@ -182,7 +185,7 @@ public final class Worker implements AutoCloseable {
     control.addListener(new ControlListener());
     control.getDeployment().listTasks().stream()
         .flatMap(task -> Stream.ofNullable(control.getRoute(task)))
-        .forEach(taskServices.overdueCalls()::recordRoute);
+        .forEach(resources.overdueCalls()::recordRoute);
     control.getDeployment().listTasks().forEach(table::reconcile);
     control.sendReport(
         WorkerReport.createEmpty(versions.getCoreCount()), BilledUsage.ZERO, Map.of());
@@ -198,7 +201,7 @@ public final class Worker implements AutoCloseable {
 
   public StateReader getStateReader() {
     return new StateReader(
-        services.taskServices().loop(), services.taskServices().versions(), table, readBarrier);
+        services.resources().loop(), services.pipeline().versions(), table, readBarrier);
   }
 
   @Override
@@ -223,8 +226,8 @@ public final class Worker implements AutoCloseable {
     flushTransport.close();
     watermarks.close();
     groupCommit.close();
-    services.taskServices().forwarderMonitor().close();
-    services.taskServices().overdueCalls().close();
+    services.resources().forwarderMonitor().close();
+    services.resources().overdueCalls().close();
     services.checkpointStore().close();
     services.stateEngine().close();
     services.background().close();
@@ -262,12 +265,16 @@ public final class Worker implements AutoCloseable {
             this::reportCrash);
     var limits = new BufferLimits();
     limits.setCacheBytes(environment.cacheBytes());
-    var taskServices =
-        new TaskServices(
-            loop,
+    var pipeline =
+        new PipelineContext(
             versions,
-            environment.batchDecoder(),
             new ExternalValueCache(loop, environment.objectStore(), !environment.isWarmUp()),
+            control::mayBeLoadingTable,
+            control::listRowRequests);
+    var resources =
+        new WorkerResources(
+            loop,
+            environment.batchDecoder(),
             !environment.isWarmUp(),
             new OverdueCallRegistry(
                 loop, network, control.getSelf().getIncarnation(), this::findAddress),
@@ -280,17 +287,13 @@ public final class Worker implements AutoCloseable {
                 control.getSelf().getNodeId(),
                 environment.stallsMs(),
                 groupCommit::getSlowestReplica),
-            this::isIsolated,
-            uptime::hasRecentOutage,
-            this::findLatestClientOutage,
-            control.getSelf().hasMoved(),
+            new Connectivity(),
             new ForwarderMonitor(loop, network),
             this::addReadyChannel,
-            this::requestFlush,
-            control::mayBeLoadingTable,
-            control::listRowRequests);
+            this::requestFlush);
     return new WorkerServices(
-        taskServices,
+        resources,
+        pipeline,
         network,
         control,
         background,
@@ -299,7 +302,7 @@ public final class Worker implements AutoCloseable {
   }
 
   private Foreground getForeground() {
-    if (services.taskServices().scheduler().hasRunnableTasks()) {
+    if (services.resources().scheduler().hasRunnableTasks()) {
       return Foreground.RUNNABLE;
     }
     return table.isEmpty() ? Foreground.NO_TASKS : Foreground.IDLE;
@@ -317,14 +320,6 @@ public final class Worker implements AutoCloseable {
   private void checkConnectivity() {
     isolation.checkConnectivity();
     uptime.recordCheck(isolation.isIsolated());
-  }
-
-  private @Nullable ClientOutage findLatestClientOutage() {
-    return topicService.findLatestClientOutage();
-  }
-
-  private boolean isIsolated() {
-    return isolation.isIsolated();
   }
 
   /** An unallocated node has no tasks, and an incarnation never becomes one again. */
@@ -369,9 +364,9 @@ public final class Worker implements AutoCloseable {
   }
 
   private void publishReport() {
-    TaskServices taskServices = services.taskServices();
+    WorkerResources resources = services.resources();
     WorkerReport report =
-        taskServices.metrics().takeReport(table.takeReports(), taskServices.tracer().takeReport());
+        resources.metrics().takeReport(table.takeReports(), resources.tracer().takeReport());
     Map<String, PeerBytes> traffic = peerBytesMeter.takeTraffic();
     // The planner must not take a warm-up for load.
     control.sendReport(
@@ -430,6 +425,28 @@ public final class Worker implements AutoCloseable {
     }
   }
 
+  private final class Connectivity implements ClientConnectivity {
+    @Override
+    public boolean isIsolated() {
+      return isolation.isIsolated();
+    }
+
+    @Override
+    public boolean hasRecentOutage() {
+      return uptime.hasRecentOutage();
+    }
+
+    @Override
+    public boolean hasMoved() {
+      return control.getSelf().hasMoved();
+    }
+
+    @Override
+    public @Nullable ClientOutage findLatestOutage() {
+      return topicService.findLatestClientOutage();
+    }
+  }
+
   private final class ControlListener implements ControlPlane.Listener {
     @Override
     public void onFenced() {
@@ -439,7 +456,7 @@ public final class Worker implements AutoCloseable {
     @Override
     public void onRoutesChanged(List<Route> routes) {
       for (Route route : routes) {
-        services.taskServices().overdueCalls().recordRoute(route);
+        services.resources().overdueCalls().recordRoute(route);
         migrations.onRouteChanged(route);
         table.reconcile(route.task());
       }

@@ -26,7 +26,20 @@ public final class TaskLifecycle {
     FROZEN,
     /** Has failed in a way that a restart would repeat. */
     STOPPED,
-    CLOSED
+    CLOSED;
+
+    /** The transition table. */
+    boolean canPrecede(Phase next) {
+      return next == CLOSED
+          || switch (this) {
+            case REPLAYING -> next == CATCHING_UP || next == STOPPED;
+            case CATCHING_UP -> next == RUNNING || next == AWAITING_CHECKPOINT || next == STOPPED;
+            case AWAITING_CHECKPOINT, FROZEN -> next == RUNNING;
+            case RUNNING -> next == FROZEN;
+            case STOPPED -> next == REPLAYING || next == CATCHING_UP;
+            case CLOSED -> false;
+          };
+    }
   }
 
   private record Stop(
@@ -48,7 +61,34 @@ public final class TaskLifecycle {
     return phase == Phase.RUNNING;
   }
 
-  public void setPhase(Phase next) {
+  /**
+   * Returns whether the task is as current as any earlier owner was, so that clients may use it.
+   */
+  public boolean isServing() {
+    return phase == Phase.RUNNING || phase == Phase.FROZEN;
+  }
+
+  public boolean isAwaitingCheckpoint() {
+    return phase == Phase.AWAITING_CHECKPOINT;
+  }
+
+  public boolean isFrozen() {
+    return phase == Phase.FROZEN;
+  }
+
+  public boolean isStopped() {
+    return phase == Phase.STOPPED;
+  }
+
+  public boolean isClosed() {
+    return phase == Phase.CLOSED;
+  }
+
+  public void enterPhase(Phase next) {
+    if (!phase.canPrecede(next)) {
+      throw new IllegalStateException(
+          "%s cannot change from phase %s to %s".formatted(task, phase, next));
+    }
     phase = next;
   }
 
@@ -56,7 +96,7 @@ public final class TaskLifecycle {
   public void stop(String reason, RecoveryOverride requiredOverride, Runnable continuation) {
     LOG.error("{} stopped: {}", task, reason);
     stop = new Stop(reason, requiredOverride, phase, continuation);
-    phase = Phase.STOPPED;
+    enterPhase(Phase.STOPPED);
   }
 
   /** Continues a stopped task if {@code granted} covers its fault, and returns whether it did. */
@@ -68,7 +108,7 @@ public final class TaskLifecycle {
       return false;
     }
     stop = null;
-    phase = previous.phase;
+    enterPhase(previous.phase);
     previous.continuation.run();
     return true;
   }

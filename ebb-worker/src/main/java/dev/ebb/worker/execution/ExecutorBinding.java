@@ -12,7 +12,7 @@ import dev.ebb.runtime.operator.ChainOutput;
 import dev.ebb.runtime.operator.CombineBuffer;
 import dev.ebb.runtime.operator.CopyLoad;
 import dev.ebb.worker.changelog.ChangelogReplayer;
-import dev.ebb.worker.context.TaskServices;
+import dev.ebb.worker.context.TaskContext;
 import dev.ebb.worker.format.Block;
 import dev.ebb.worker.format.BlockChangelog;
 import java.util.List;
@@ -36,21 +36,15 @@ public final class ExecutorBinding {
   /** What the operators hold while there is no executor. */
   private List<CombineBuffer> combineBuffers;
 
-  public ExecutorBinding(
-      TaskId task,
-      TaskServices services,
-      TaskState state,
-      CallGuard callGuard,
-      ChainOutput output,
-      List<CombineBuffer> combineBuffers) {
-    this.task = task;
-    this.state = state;
-    this.callGuard = callGuard;
+  ExecutorBinding(TaskContext context, ChainOutput output, List<CombineBuffer> combineBuffers) {
     this.output = output;
     this.combineBuffers = combineBuffers;
-    versions = services.versions();
+    task = context.id();
+    state = context.state();
+    callGuard = context.callGuard();
+    versions = context.pipeline().versions();
     senders = new SenderVersions(versions);
-    coreIndex = services.scheduler().getCores().assignCore();
+    coreIndex = context.worker().scheduler().getCores().assignCore();
   }
 
   public int getCoreIndex() {
@@ -66,21 +60,17 @@ public final class ExecutorBinding {
     return executor != null && executor.isRewritingState();
   }
 
-  public ChainExecutor getExecutor() {
-    return Objects.requireNonNull(executor);
-  }
-
   /** Returns whether {@code version} is loaded, and otherwise starts to load it. */
-  public boolean canBind(int version) {
+  boolean canBind(int version) {
     return version == getVersion() || versions.findTopology(version, coreIndex) != null;
   }
 
   /** See {@link SenderVersions#loadVersions}. */
-  public boolean loadSenders(Block block, int version) {
+  boolean loadSenders(Block block, int version) {
     return senders.loadVersions(block, version, coreIndex);
   }
 
-  public ChainExecutor bindVersion(int version) {
+  ChainExecutor bindVersion(int version) {
     Topology topology = Objects.requireNonNull(versions.findTopology(version, coreIndex));
     executor = new ChainExecutor(task, topology, state, output, takeSnapshot());
     executor.setCallGuard(callGuard);
@@ -90,19 +80,19 @@ public final class ExecutorBinding {
   }
 
   /** Repeats a block without an executor. */
-  public void applyChangelog(BlockChangelog changelog) {
+  void applyChangelog(BlockChangelog changelog) {
     combineBuffers =
         ChangelogReplayer.applyChangelog(changelog, state.getStore(), output, takeSnapshot());
     executor = null;
   }
 
-  public void moveToCore(int index) {
+  void moveToCore(int index) {
     dropExecutor();
     coreIndex = index;
   }
 
   /** Has the next block load the copies of tables again whose rows the task may have lost. */
-  public void recordAcceptedLoss(long nowMs) {
+  void recordAcceptedLoss(long nowMs) {
     CopyLoad.recordAcceptedLoss(state, versions.getLayout().version(), nowMs);
     dropExecutor();
   }

@@ -6,7 +6,8 @@ import dev.ebb.runtime.keyed.TaskState;
 import dev.ebb.runtime.operator.CallGuard;
 import dev.ebb.runtime.operator.ChainExecutor;
 import dev.ebb.runtime.operator.ReadAhead;
-import dev.ebb.worker.context.TaskServices;
+import dev.ebb.worker.context.PipelineContext;
+import dev.ebb.worker.context.WorkerResources;
 import dev.ebb.worker.format.Block;
 import dev.ebb.worker.format.Input;
 import dev.ebb.worker.input.BlockReader;
@@ -36,7 +37,8 @@ public final class Lookahead {
   private static final int MIN_BACKLOG_BLOCKS = 3;
 
   private final TaskId task;
-  private final TaskServices services;
+  private final WorkerResources worker;
+  private final PipelineContext pipeline;
   private final Topology topology;
   private final TaskState state;
   private final CallGuard callGuard;
@@ -46,9 +48,15 @@ public final class Lookahead {
   private long creditNanos;
 
   public Lookahead(
-      TaskId task, TaskServices services, Topology topology, TaskState state, CallGuard callGuard) {
+      TaskId task,
+      WorkerResources worker,
+      PipelineContext pipeline,
+      Topology topology,
+      TaskState state,
+      CallGuard callGuard) {
     this.task = task;
-    this.services = services;
+    this.worker = worker;
+    this.pipeline = pipeline;
     this.topology = topology;
     this.state = state;
     this.callGuard = callGuard;
@@ -71,7 +79,7 @@ public final class Lookahead {
   }
 
   public void addBlock(Block block) {
-    blocks.add(new BlockReader(block, services.batchDecoder()));
+    blocks.add(new BlockReader(block, worker.batchDecoder()));
     endBlockNumber = block.number() + 1;
   }
 
@@ -94,9 +102,9 @@ public final class Lookahead {
 
   /** Like {@link #runBatch}, and drops the remaining blocks once the credit is used up. */
   public void runBatchOnCredit(BooleanSupplier shouldYield) {
-    long startNanos = services.loop().getNanoTime();
+    long startNanos = worker.loop().getNanoTime();
     ReadAhead.runCalls(topology.graph(), () -> runBatch(shouldYield), state.getStore()::rollback);
-    creditNanos -= services.loop().getNanoTime() - startNanos;
+    creditNanos -= worker.loop().getNanoTime() - startNanos;
     if ((creditNanos < 0 || !topology.graph().mayReadAhead()) && hasWork()) {
       endBlockNumber = blocks.getFirst().getBlock().number() + 1;
       blocks.clear();
@@ -108,7 +116,7 @@ public final class Lookahead {
     if (executor == null) {
       executor = ChainExecutor.createSpeculative(task, topology, state);
       executor.setCallGuard(callGuard);
-      executor.setExternalValues(services.externalValues());
+      executor.setExternalValues(pipeline.externalValues());
     }
     if (executor.drain(shouldYield)) {
       BlockReader reader = blocks.getFirst();
@@ -125,7 +133,6 @@ public final class Lookahead {
   }
 
   private long getCreditClockNanos() {
-    return services.loop().getNanoTime()
-        - (long) (BUSY_TIME_DISCOUNT * services.loop().getBusyNanos());
+    return worker.loop().getNanoTime() - (long) (BUSY_TIME_DISCOUNT * worker.loop().getBusyNanos());
   }
 }

@@ -1,17 +1,17 @@
 package dev.ebb.worker.execution;
 
-import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.metadata.RecoveryOverride;
 import dev.ebb.runtime.graph.Chain;
-import dev.ebb.runtime.operator.CallGuard;
+import dev.ebb.runtime.graph.Topology;
 import dev.ebb.runtime.operator.SkippedCall;
+import dev.ebb.worker.context.Signal;
+import dev.ebb.worker.context.TaskContext;
 import dev.ebb.worker.context.TaskLifecycle;
 import dev.ebb.worker.context.TaskLifecycle.Phase;
 import dev.ebb.worker.format.Block;
 import dev.ebb.worker.format.BlockChangelog;
 import dev.ebb.worker.format.LogRecord;
 import dev.ebb.worker.input.Inbox;
-import dev.ebb.worker.input.InputPositions;
 import dev.ebb.worker.output.TaskOutputs;
 import java.util.Arrays;
 import java.util.List;
@@ -27,14 +27,12 @@ import org.jspecify.annotations.Nullable;
  * every output that anyone may have seen.
  */
 public final class Replay {
-  private final TaskId task;
+  private final TaskContext task;
   private final TaskLifecycle lifecycle;
   private final Inbox inbox;
-  private final InputPositions positions;
   private final TaskOutputs outputs;
-  private final CallGuard callGuard;
-  private final Runnable scheduleTask;
-  private final Runnable onLossAccepted;
+  private final ExecutorBinding binding;
+  private final Signal onLogAdvanced = new Signal();
   private final NavigableMap<Long, LogRecord.Checksums> checksumsByBlock = new TreeMap<>();
 
   /** The latest series of changelogs that fits the store from which the replay starts. */
@@ -49,25 +47,19 @@ public final class Replay {
   private boolean isSpeculative;
   private boolean hasNewChecksums;
 
-  public Replay(
-      TaskId task,
-      TaskLifecycle lifecycle,
-      Inbox inbox,
-      InputPositions positions,
-      TaskOutputs outputs,
-      CallGuard callGuard,
-      Runnable scheduleTask,
-      Runnable onLossAccepted) {
+  Replay(TaskContext task, TaskOutputs outputs, ExecutorBinding binding) {
     this.task = task;
-    this.lifecycle = lifecycle;
-    this.inbox = inbox;
-    this.positions = positions;
     this.outputs = outputs;
-    this.callGuard = callGuard;
-    this.scheduleTask = scheduleTask;
-    this.onLossAccepted = onLossAccepted;
+    this.binding = binding;
+    lifecycle = task.lifecycle();
+    inbox = task.inbox();
     maxSeriesBase = inbox.getReleasedEndNumber();
     changelogEndNumber = maxSeriesBase;
+  }
+
+  /** Returns the signal that the task needs a turn, since its replay can continue. */
+  Signal onLogAdvanced() {
+    return onLogAdvanced;
   }
 
   /**
@@ -84,7 +76,7 @@ public final class Replay {
     this.isSpeculative = isSpeculative;
   }
 
-  public boolean isSpeculative() {
+  boolean isSpeculative() {
     return isSpeculative;
   }
 
@@ -105,22 +97,22 @@ public final class Replay {
         return;
       }
       if (block.number() >= inbox.getNextBlockNumber()) {
-        block.inputs().forEach(positions::advance);
+        block.inputs().forEach(task.positions()::advance);
         inbox.addLogged(block);
       }
     }
     onStarved = readMore;
-    scheduleTask.run();
+    onLogAdvanced.run();
   }
 
   /** Declares that the task has all its blocks. It runs once it has processed them. */
   public void markEndOfLog() {
     if (lifecycle.getPhase() == Phase.REPLAYING) {
-      lifecycle.setPhase(Phase.CATCHING_UP);
+      lifecycle.enterPhase(Phase.CATCHING_UP);
       if (onServing != null) {
         advance();
       }
-      scheduleTask.run();
+      onLogAdvanced.run();
     }
   }
 
@@ -128,10 +120,10 @@ public final class Replay {
   public void grantOverride(RecoveryOverride granted) {
     waiver = granted;
     if (granted != RecoveryOverride.NONE) {
-      callGuard.allowDivergence();
+      task.callGuard().allowDivergence();
     }
     if (lifecycle.tryContinue(granted)) {
-      scheduleTask.run();
+      onLogAdvanced.run();
     }
   }
 
@@ -156,7 +148,7 @@ public final class Replay {
   }
 
   /** Returns whether the log has been read far enough to hold the block's checksums, if any. */
-  public boolean hasReadPast(Block block) {
+  boolean hasReadPast(Block block) {
     return checksumsByBlock.ceilingKey(block.number()) != null;
   }
 
@@ -164,24 +156,24 @@ public final class Replay {
    * Returns the version that ran {@code block} according to the log, or else {@code
    * defaultVersion}.
    */
-  public int getVersion(Block block, int defaultVersion) {
+  int getVersion(Block block, int defaultVersion) {
     LogRecord.Checksums checksums = findChecksums(block);
     return checksums == null ? defaultVersion : checksums.version();
   }
 
   /** Returns whether an earlier owner has processed {@code block}, and logged the result. */
-  public boolean hasChecksums(Block block) {
+  boolean hasChecksums(Block block) {
     return findChecksums(block) != null;
   }
 
   /** Returns null unless an earlier owner has logged the block's checksums. */
-  public @Nullable List<SkippedCall> findSkippedCalls(Block block) {
+  @Nullable List<SkippedCall> findSkippedCalls(Block block) {
     LogRecord.Checksums checksums = findChecksums(block);
     return checksums == null ? null : checksums.skippedCalls();
   }
 
   /** Returns whether the log has effects of {@code block} that fit the task's store. */
-  public boolean hasChangelog(Block block) {
+  boolean hasChangelog(Block block) {
     LogRecord.Checksums checksums = findChecksums(block);
     return checksums != null
         && checksums.effects() != null
@@ -189,50 +181,54 @@ public final class Replay {
         && block.number() == changelogEndNumber;
   }
 
-  public BlockChangelog takeChangelog(Block block) {
+  BlockChangelog takeChangelog(Block block) {
     changelogEndNumber++;
     LogRecord.Checksums checksums = Objects.requireNonNull(checksumsByBlock.remove(block.number()));
     return Objects.requireNonNull(checksums.effects());
   }
 
-  /** Returns the block's checksums from an earlier owner's log, or null if it has none. */
-  public int @Nullable [] takeChecksums(Block block) {
-    if (checksumsByBlock.isEmpty()) {
-      hasNewChecksums = true;
-      return null;
+  /** Returns whether the task's phase lets it process {@code block}. */
+  boolean allowsProcessing(Block block) {
+    if (task.spill().isHalted() && !hasChecksums(block)) {
+      return false;
     }
-    LogRecord.Checksums checksums = checksumsByBlock.get(block.number());
-    hasNewChecksums |= checksums == null;
-    checksumsByBlock.headMap(block.number(), true).clear();
-    return checksums == null ? null : checksums.values();
+    return switch (lifecycle.getPhase()) {
+      case REPLAYING -> hasReadPast(block);
+      case CATCHING_UP, RUNNING -> true;
+      case AWAITING_CHECKPOINT, FROZEN, STOPPED, CLOSED -> false;
+    };
   }
 
-  /** Runs {@code onAccepted} if the checksums match, and otherwise only under a waiver. */
-  public void verifyChecksums(
-      Block block, Chain chain, int[] expected, int[] actual, Runnable onAccepted) {
-    if (block.lacksSliceRecords() && waiver != RecoveryOverride.LOSS) {
+  /**
+   * Compares the {@code actual} checksums of a processed block with an earlier owner's, if any. If
+   * they differ, the task stops until it gets a waiver, and must then call this again.
+   */
+  boolean tryAcceptBlock(Block block, Topology topology, int[] actual) {
+    LogRecord.Checksums expected = findChecksums(block);
+    if (expected == null) {
+      hasNewChecksums = true;
+    } else if (block.lacksSliceRecords() && waiver != RecoveryOverride.LOSS) {
       lifecycle.stop(
-          "block " + block.number() + " needs a later checkpoint",
-          RecoveryOverride.LOSS,
-          onAccepted);
-      return;
+          "block " + block.number() + " needs a later checkpoint", RecoveryOverride.LOSS, () -> {});
+      return false;
+    } else if (waiver == RecoveryOverride.NONE && !Arrays.equals(expected.values(), actual)) {
+      String location =
+          describeDivergence(
+              topology.getChain(task.id()), Arrays.mismatch(expected.values(), actual));
+      lifecycle.stop(
+          "the replay of block " + block.number() + " gave other outputs " + location,
+          RecoveryOverride.DIVERGENCE,
+          () -> {});
+      return false;
     }
-    int divergentStage = Arrays.mismatch(expected, actual);
-    if (divergentStage < 0 || waiver != RecoveryOverride.NONE) {
-      onAccepted.run();
-      return;
+    if (!checksumsByBlock.isEmpty()) {
+      checksumsByBlock.headMap(block.number(), true).clear();
     }
-    lifecycle.stop(
-        "the replay of block "
-            + block.number()
-            + " gave other outputs "
-            + describeDivergence(chain, divergentStage),
-        RecoveryOverride.DIVERGENCE,
-        onAccepted);
+    return true;
   }
 
   /** Asks for more records, or ends the replay, once the task has processed all that it can. */
-  public void advance() {
+  void advance() {
     Block block = inbox.peekUnprocessed();
     Runnable readMore = onStarved;
     if (lifecycle.getPhase() == Phase.CATCHING_UP && block == null) {
@@ -261,21 +257,21 @@ public final class Replay {
   private void addChecksums(LogRecord.Checksums checksums) {
     checksumsByBlock.put(checksums.blockNumber(), checksums);
     if (!checksums.skippedCalls().isEmpty()) {
-      callGuard.expectLoggedSkips();
+      task.callGuard().expectLoggedSkips();
     }
   }
 
   private void finish() {
     if (waiver == RecoveryOverride.NONE) {
-      lifecycle.setPhase(Phase.RUNNING);
+      lifecycle.enterPhase(Phase.RUNNING);
       Optional.ofNullable(onServing).ifPresent(Runnable::run);
       return;
     }
-    if (outputs.trySkipAhead(task.chain(), this::advance)) {
-      lifecycle.setPhase(Phase.AWAITING_CHECKPOINT);
-      positions.skipAhead();
+    if (outputs.trySkipAhead(task.id().chain(), this::advance)) {
+      lifecycle.enterPhase(Phase.AWAITING_CHECKPOINT);
+      task.positions().skipAhead();
       if (waiver == RecoveryOverride.LOSS) {
-        onLossAccepted.run();
+        binding.recordAcceptedLoss(task.loop().getWallTimeMs());
       }
     }
   }

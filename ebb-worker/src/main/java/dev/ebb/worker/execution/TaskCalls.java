@@ -1,18 +1,15 @@
 package dev.ebb.worker.execution;
 
-import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.runtime.async.CallDispatcher;
 import dev.ebb.runtime.operator.CallQueue;
 import dev.ebb.state.StateUnavailableException;
-import dev.ebb.state.TaskStore;
 import dev.ebb.worker.calls.HolderPolls;
 import dev.ebb.worker.calls.OverdueCallRegistry;
-import dev.ebb.worker.context.TaskLifecycle;
-import dev.ebb.worker.context.TaskServices;
+import dev.ebb.worker.context.TaskContext;
 import dev.ebb.worker.format.Input;
-import dev.ebb.worker.input.Inbox;
+import dev.ebb.worker.input.ControlInputSource;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -23,14 +20,12 @@ import org.jspecify.annotations.Nullable;
  * Makes the outside calls of a running task, for records that are durable. A task that replays, a
  * standby and a warm-up therefore make none.
  */
-public final class TaskCalls {
-  private final TaskLifecycle lifecycle;
-  private final Inbox inbox;
-  private final TaskStore store;
+public final class TaskCalls implements ControlInputSource {
+  private final TaskContext task;
+  private final BlockExecutor executor;
   private final EventLoop loop;
   private final ExecutorBinding binding;
-  private final boolean isEnabled;
-  private final TaskId task;
+
   private final OverdueCallRegistry registry;
   private final CallDispatcher dispatcher;
   private final AtomicBoolean isAdvanceQueued = new AtomicBoolean();
@@ -38,33 +33,24 @@ public final class TaskCalls {
   private @Nullable HolderPolls holderPolls;
   private boolean isWaitingForStore;
 
-  public TaskCalls(
-      TaskId task,
-      TaskServices services,
-      TaskLifecycle lifecycle,
-      Inbox inbox,
-      TaskStore store,
-      ExecutorBinding binding) {
-    this.lifecycle = lifecycle;
-    this.inbox = inbox;
-    this.store = store;
-    this.binding = binding;
-    loop = services.loop();
-    isEnabled = services.mayCallServices();
+  public TaskCalls(TaskContext task, BlockExecutor executor) {
     this.task = task;
-    registry = services.overdueCalls();
+    this.executor = executor;
+    binding = executor.getBinding();
+    loop = task.loop();
+    registry = task.worker().overdueCalls();
     dispatcher =
         new CallDispatcher(
             this::runOffLoop,
             this::queueAdvance,
-            registry.getCalls(task),
-            services.limits().getCallBudget());
+            registry.getCalls(task.id()),
+            task.worker().limits().getCallBudget());
   }
 
   /** Starts the calls that can start, and collects the results. */
   public void advance() {
     List<? extends CallQueue> queues = binding.findCallQueues();
-    if (!isEnabled || queues == null || !lifecycle.isRunning()) {
+    if (!task.worker().mayCallServices() || queues == null || !task.lifecycle().isRunning()) {
       return;
     }
     dispatcher.setQueues(queues);
@@ -72,16 +58,16 @@ public final class TaskCalls {
       return;
     }
     if (holderPolls == null) {
-      holderPolls = registry.pollHolders(task, this::queueAdvance);
+      holderPolls = registry.pollHolders(task.id(), this::queueAdvance);
     }
     if (holderPolls.isAwaitingAnswers()) {
       return;
     }
     try {
-      dispatcher.advance(inbox.getReleasedEndNumber(), getNowMs());
+      dispatcher.advance(task.inbox().getReleasedEndNumber(), getNowMs());
     } catch (StateUnavailableException _) {
       isWaitingForStore = true;
-      store.whenReadsComplete(this::continueAfterReads);
+      task.store().whenReadsComplete(this::continueAfterReads);
     }
     long timeoutMs = dispatcher.getNextTimeoutMs();
     if (timeoutTimer == null && timeoutMs != Long.MAX_VALUE) {
@@ -90,18 +76,27 @@ public final class TaskCalls {
   }
 
   /** Returns whether the chain has a stage that makes calls. */
-  public boolean hasQueues() {
+  @Override
+  public boolean needsTicks() {
     List<? extends CallQueue> queues = binding.findCallQueues();
     return queues != null && !queues.isEmpty();
   }
 
-  public boolean hasResults() {
-    return dispatcher.hasResults();
+  @Override
+  public void tick(long timeMs) {
+    advance();
   }
 
-  /** Returns inputs for the block that is being opened. */
-  public List<Input> takeResults() {
-    return hasResults() ? List.of(Input.CallsEnded.of(dispatcher.takeResults())) : List.of();
+  @Override
+  public long getWakeupTimeMs() {
+    return dispatcher.hasResults() ? 0 : Long.MAX_VALUE;
+  }
+
+  @Override
+  public List<Input> takeInputs(long timeMs) {
+    return dispatcher.hasResults() && !executor.isFinishingWork()
+        ? List.of(Input.CallsEnded.of(dispatcher.takeResults()))
+        : List.of();
   }
 
   /** Returns whether the task must admit no input. Its results need no admission. */

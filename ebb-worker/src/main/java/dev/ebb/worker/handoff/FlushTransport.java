@@ -110,9 +110,10 @@ public final class FlushTransport implements AutoCloseable {
     }
     if (message.isAnswer) {
       answeredConnections.add(connection);
-      task.getTableFlusher().onFlushed(request);
+      task.getInput().getTableFlusher().onFlushed(request);
     } else {
-      task.getTableFlusher()
+      task.getInput()
+          .getTableFlusher()
           .onRequest(
               request, () -> connection.send(new FlushMessage(request, /* isAnswer= */ true)));
     }

@@ -8,7 +8,8 @@ import dev.ebb.cluster.io.Connection;
 import dev.ebb.cluster.io.Receiver;
 import dev.ebb.cluster.trace.Trace;
 import dev.ebb.cluster.trace.WaitKind;
-import dev.ebb.worker.context.TaskServices;
+import dev.ebb.worker.context.PipelineContext;
+import dev.ebb.worker.context.WorkerResources;
 import dev.ebb.worker.format.Input;
 import dev.ebb.worker.ingress.SliceIntake;
 import dev.ebb.worker.input.ArrivingTasks;
@@ -38,7 +39,8 @@ final class HandoffReceiver implements Receiver<HandoffMessage> {
   /** Well within the ack timeout of a direct link. That of a relayed one leaves no time. */
   private static final Duration MAX_DEFERRAL = Duration.ofSeconds(2);
 
-  private final TaskServices services;
+  private final WorkerResources resources;
+  private final PipelineContext pipeline;
   private final NodeId self;
   private final Function<TaskId, @Nullable Task> tasks;
   private final ArrivingTasks arrivals;
@@ -47,21 +49,23 @@ final class HandoffReceiver implements Receiver<HandoffMessage> {
   private final List<Session> sessionsWithAcks = new ArrayList<>();
 
   HandoffReceiver(
-      TaskServices services,
+      WorkerResources resources,
+      PipelineContext pipeline,
       NodeId self,
       Function<TaskId, @Nullable Task> tasks,
       ArrivingTasks arrivals,
       BiConsumer<NodeId, HandoffMessage.Ack> onAck) {
     this.arrivals = arrivals;
     this.onAck = onAck;
-    this.services = services;
+    this.resources = resources;
+    this.pipeline = pipeline;
     this.self = self;
     this.tasks = tasks;
   }
 
   /** Offers each new ack to {@code frameCarrier}, and sends those that cannot wait for one. */
   void sendAcks(BiPredicate<NodeId, HandoffMessage.Ack> frameCarrier) {
-    long nowNanos = services.loop().getNanoTime();
+    long nowNanos = resources.loop().getNanoTime();
     sessionsWithAcks.removeIf(session -> session.trySendAck(frameCarrier, nowNanos));
   }
 
@@ -106,12 +110,12 @@ final class HandoffReceiver implements Receiver<HandoffMessage> {
      * to free the disks.
      */
     boolean tryReceive(HandoffMessage.Frame frame) {
-      boolean isLogStalled = services.groupCommit().isStalled();
+      boolean isLogStalled = resources.groupCommit().isStalled();
       if (isLogStalled && durableFrameCount < receivedFrameCount) {
         return false;
       }
       long offsetMs =
-          clockOffset.updateOffsetMs(frame.sendTimeMs(), services.loop().getWallTimeMs());
+          clockOffset.updateOffsetMs(frame.sendTimeMs(), resources.loop().getWallTimeMs());
       List<Input.Slice> slices;
       try {
         slices = decodeSlices(frame, offsetMs);
@@ -137,7 +141,7 @@ final class HandoffReceiver implements Receiver<HandoffMessage> {
       }
       boolean needsPromptAck = frame.needsPromptAck();
       Duration maxDeferral = linkId == HandoffMessage.NO_LINK_ID ? Duration.ZERO : MAX_DEFERRAL;
-      services
+      resources
           .groupCommit()
           .whenSlicesDurable(maxDeferral, () -> onDurable(newFrameCount, needsPromptAck));
     }
@@ -158,7 +162,7 @@ final class HandoffReceiver implements Receiver<HandoffMessage> {
     /** Returns the slices with their origin times on this worker's clock. */
     private List<Input.Slice> decodeSlices(HandoffMessage.Frame frame, long offsetMs) {
       List<Input.Slice> slices = frame.content().readSlices(frame.sendTimeMs() + offsetMs);
-      slices.forEach(slice -> SliceValidator.validateSlice(slice, services.versions().getLayout()));
+      slices.forEach(slice -> SliceValidator.validateSlice(slice, pipeline.versions().getLayout()));
       return slices;
     }
 
@@ -174,7 +178,7 @@ final class HandoffReceiver implements Receiver<HandoffMessage> {
         TaskId target = slices.get(index).target();
         Task task = tasks.apply(target);
         try (SliceIntake intake =
-            task == null || (isLogStalled && !task.isCheckpointed())
+            task == null || (isLogStalled && !task.getLog().isCheckpointed())
                 ? null
                 : task.openSliceIntake()) {
           for (; index < slices.size() && slices.get(index).target().equals(target); index++) {
@@ -200,12 +204,12 @@ final class HandoffReceiver implements Receiver<HandoffMessage> {
       for (int chain = sourceChains.nextSetBit(0);
           chain >= 0;
           chain = sourceChains.nextSetBit(chain + 1)) {
-        if (services.versions().isPromptSender(chain)) {
-          services.groupCommit().onUrgentSlices(chain, sender);
+        if (pipeline.versions().isPromptSender(chain)) {
+          resources.groupCommit().onUrgentSlices(chain, sender);
         }
       }
       if (!sender.equals(self)) {
-        services.metrics().addRemoteRecords(recordCount);
+        resources.metrics().addRemoteRecords(recordCount);
       }
     }
 
@@ -213,14 +217,14 @@ final class HandoffReceiver implements Receiver<HandoffMessage> {
       if (trace == null) {
         return null;
       }
-      long nowMs = services.loop().getWallTimeMs();
+      long nowMs = resources.loop().getWallTimeMs();
       return trace.shiftEndTime(offsetMs).extendUntil(nowMs, WaitKind.HANDOFF, self, sender);
     }
 
     private void onDurable(long newDurableFrameCount, boolean needsPromptAck) {
       if (durableFrameCount == acknowledgedFrameCount) {
         sessionsWithAcks.add(this);
-        ackDeadlineNanos = services.loop().getNanoTime() + MAX_ACK_DELAY_NANOS;
+        ackDeadlineNanos = resources.loop().getNanoTime() + MAX_ACK_DELAY_NANOS;
       }
       isPrompt |= needsPromptAck;
       durableFrameCount = newDurableFrameCount;

@@ -9,7 +9,8 @@ import dev.ebb.cluster.io.AlignedTimer;
 import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.Network;
-import dev.ebb.worker.context.TaskServices;
+import dev.ebb.worker.context.PipelineContext;
+import dev.ebb.worker.context.WorkerResources;
 import dev.ebb.worker.input.ArrivingTasks;
 import dev.ebb.worker.output.Channel;
 import dev.ebb.worker.relay.Tunnels;
@@ -48,7 +49,8 @@ public final class Handoffs implements AutoCloseable {
    * @param relayThresholdScale multiplies the worker count from which frames are relayed
    */
   public Handoffs(
-      TaskServices services,
+      WorkerResources resources,
+      PipelineContext pipeline,
       EventLoop relayLoop,
       Network network,
       ControlPlane control,
@@ -57,10 +59,10 @@ public final class Handoffs implements AutoCloseable {
       double relayThresholdScale,
       boolean isSingleMachine) {
     this.control = control;
-    loop = services.loop();
+    loop = resources.loop();
     NodeId self = control.getSelf().getNodeId();
     policy = new RelayPolicy(relayThresholdScale);
-    receiver = new HandoffReceiver(services, self, tasks, arrivals, this::onAck);
+    receiver = new HandoffReceiver(resources, pipeline, self, tasks, arrivals, this::onAck);
     listener = network.listen(HandoffMessage.PROTOCOL, loop, receiver);
     Codec<HandoffMessage> codec = HandoffMessage.PROTOCOL.codec();
     tunnels =
@@ -72,10 +74,10 @@ public final class Handoffs implements AutoCloseable {
             codec,
             message -> message instanceof HandoffMessage.Ack ack && ack.isPrompt(),
             receiver,
-            services.groupCommit()::startHandoffRound);
+            resources.groupCommit()::startHandoffRound);
     var context =
         new PeerLink.Context(
-            loop, self, policy, services.metrics(), isSingleMachine, this::scheduleRetry);
+            loop, self, policy, resources.metrics(), isSingleMachine, this::scheduleRetry);
     links = new PeerLinks(context, network, control, tunnels);
     pathUpdates = new AlignedTimer(loop, PATH_UPDATE_INTERVAL, this::updatePaths);
     updatePaths();

@@ -2,14 +2,16 @@ package dev.ebb.worker.ingress;
 
 import dev.ebb.state.TaskStore;
 import dev.ebb.state.UploadBacklog;
-import dev.ebb.worker.context.TaskLifecycle;
-import dev.ebb.worker.context.TaskServices;
+import dev.ebb.worker.context.TaskContext;
+import dev.ebb.worker.execution.BlockExecutor;
 import dev.ebb.worker.execution.TaskCalls;
+import dev.ebb.worker.execution.TaskLog;
+import dev.ebb.worker.execution.TaskTurns;
 import dev.ebb.worker.format.Block;
 import dev.ebb.worker.format.Input;
 import dev.ebb.worker.input.BacklogLimit;
 import dev.ebb.worker.input.Inbox;
-import dev.ebb.worker.input.InputPositions;
+import dev.ebb.worker.input.InputSpill;
 import dev.ebb.worker.memory.TaskQueues;
 import dev.ebb.worker.output.Outbox;
 
@@ -17,10 +19,10 @@ import dev.ebb.worker.output.Outbox;
  * A task's backpressure: decides whether it has capacity for inputs, and adds them to its inbox.
  */
 public final class Admission {
-  private final AdmittingTask task;
-  private final TaskServices services;
-  private final TaskLifecycle lifecycle;
-  private final InputPositions positions;
+  private final TaskContext task;
+  private final BlockExecutor executor;
+  private final TaskTurns turns;
+  private final TaskLog log;
   private final Inbox inbox;
   private final InputSpill spill;
   private final Outbox outbox;
@@ -29,39 +31,27 @@ public final class Admission {
   private final TaskCalls calls;
   private final BacklogLimit backlogLimit;
   private final WriteEstimator writes = new WriteEstimator();
-  private boolean hasQueuedOutputs;
-  private boolean hasUnfinishedWork;
+
   private long admittedBytes;
 
-  public Admission(
-      AdmittingTask task,
-      TaskServices services,
-      TaskLifecycle lifecycle,
-      InputPositions positions,
-      Inbox inbox,
-      InputSpill spill,
-      Outbox outbox,
-      TaskQueues queues,
-      TaskStore store,
+  Admission(
+      TaskContext task,
+      BlockExecutor executor,
+      TaskTurns turns,
+      TaskLog log,
       TaskCalls calls,
       BacklogLimit backlogLimit) {
     this.task = task;
-    this.services = services;
-    this.lifecycle = lifecycle;
-    this.positions = positions;
-    this.inbox = inbox;
-    this.spill = spill;
-    this.outbox = outbox;
-    this.queues = queues;
-    this.store = store;
+    this.executor = executor;
+    this.turns = turns;
+    this.log = log;
     this.calls = calls;
     this.backlogLimit = backlogLimit;
-  }
-
-  /** Takes what the latest executor has reported, or an assumption until one has run a block. */
-  public void setPendingWork(boolean hasQueuedOutputs, boolean hasUnfinishedWork) {
-    this.hasQueuedOutputs = hasQueuedOutputs;
-    this.hasUnfinishedWork = hasUnfinishedWork;
+    inbox = task.inbox();
+    spill = task.spill();
+    outbox = task.outbox();
+    queues = task.queues();
+    store = task.store();
   }
 
   public void recordThroughput(long recordCount, long executionNanos) {
@@ -77,7 +67,7 @@ public final class Admission {
     return canOpenBlock()
         && queues.allowsInput()
         && !isAwaitingUploads()
-        && (!(isFinishingWork() || isAwaitingCalls()) || outbox.blocksIngress());
+        && (!(executor.isFinishingWork() || isAwaitingCalls()) || outbox.blocksIngress());
   }
 
   /** See {@link InputSpill#isActive}. */
@@ -85,44 +75,39 @@ public final class Admission {
     return spill.isActive();
   }
 
-  /** Returns whether outputs of processed blocks may be waiting in the store. */
-  public boolean hasQueuedOutputs() {
-    return hasQueuedOutputs;
-  }
-
-  public boolean hasUnfinishedWork() {
-    return hasUnfinishedWork;
-  }
-
-  /** Spilled blocks come before any empty one, so they finish the work themselves. */
-  public boolean isFinishingWork() {
-    return hasUnfinishedWork && !isSpilling();
+  /** Returns whether nothing is queued or throttled that a tick would have to act on. */
+  boolean isIdle() {
+    return inbox.peekUnprocessed() == null
+        && !executor.hasUnfinishedWork()
+        && !(outbox.isThrottling() && outbox.getSizeBytes() > 0)
+        && !outbox.isRetainingSlices()
+        && backlogLimit.isWindowOpen();
   }
 
   private boolean isAwaitingCalls() {
     return calls.isBacklogged() && !isSpilling();
   }
 
-  public boolean canOpenBlock() {
-    return lifecycle.isRunning()
+  boolean canOpenBlock() {
+    return task.lifecycle().isRunning()
         && !outbox.isRetainingSlices()
         && !isInboxFull()
         && (isSpilling() || !outbox.isCongested())
-        && services.groupCommit().hasCapacity();
+        && task.worker().groupCommit().hasCapacity();
   }
 
   boolean isInboxFull() {
     if (isSpilling()) {
       return spill.isFull();
     }
-    return inbox.getSizeBytes() >= services.limits().getInboxBytes()
+    return inbox.getSizeBytes() >= task.worker().limits().getInboxBytes()
         || backlogLimit.isReachedBy(inbox.getRecordCount())
         || wouldInboxFillUploadBacklog();
   }
 
   boolean isIngressQueueFull() {
     return !queues.allowsIngress()
-        || (services.metrics().isSaturated()
+        || (task.worker().metrics().isSaturated()
             && backlogLimit.isIngressLimitReachedBy(inbox.getRecordCount()));
   }
 
@@ -138,15 +123,15 @@ public final class Admission {
   }
 
   void admitBatch(Input.Produced batch) {
-    addInput(batch, services.loop().getWallTimeMs());
-    services.groupCommit().onBatchAdmitted(task, Block.getSizeBytes(batch));
-    task.scheduleIfRunnable();
+    addInput(batch, task.loop().getWallTimeMs());
+    task.worker().groupCommit().onBatchAdmitted(log, Block.getSizeBytes(batch));
+    turns.scheduleIfRunnable();
   }
 
   /** The caller must report {@code input} to the group commit. */
   void addInput(Input input, long nowMs) {
-    task.wakeUp();
-    positions.advance(input);
+    task.sleep().wakeUp();
+    task.positions().advance(input);
     admittedBytes += input.payload().length();
     inbox.add(input, nowMs);
     queues.updateSizes();

@@ -3,21 +3,19 @@ package dev.ebb.worker.ingress;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.state.StateUnavailableException;
-import dev.ebb.worker.context.TaskLifecycle;
-import dev.ebb.worker.context.TaskServices;
+import dev.ebb.worker.context.TaskContext;
+import dev.ebb.worker.execution.BlockExecutor;
 import dev.ebb.worker.format.Input;
 import dev.ebb.worker.forwarding.ForwardedProducers;
 import dev.ebb.worker.forwarding.Forwarder;
 import dev.ebb.worker.ingress.SpillKeyCheck.Verdict;
 import dev.ebb.worker.input.Inbox;
-import dev.ebb.worker.input.InputPositions;
 import dev.ebb.worker.input.ProducerTable;
 import dev.ebb.worker.output.Outbox;
 import dev.ebb.worker.topic.ProduceResult;
 import dev.ebb.worker.topic.ProducerBatch;
 import dev.ebb.worker.topic.SourcePayload;
 import dev.ebb.worker.topic.TimestampRange;
-import dev.ebb.worker.trace.TaskTracer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -59,8 +57,8 @@ public final class Ingress {
   private record InTransit(
       Request request, ProduceResult result, List<Outbox.Mark> marks, List<Outbox.Mark> rowMarks) {}
 
-  private final TaskServices services;
-  private final TaskLifecycle lifecycle;
+  private final TaskContext task;
+  private final BlockExecutor executor;
   private final Admission admission;
   private final TableFlusher flusher;
   private final SpillKeyCheck spillKeyCheck;
@@ -70,7 +68,6 @@ public final class Ingress {
   private final StallTracker stalls;
   private final ForwardedProducers forwardedProducers;
   private final DirectProducers directProducers;
-  private final TaskTracer tracer;
   private final ArrayDeque<Request> waiting = new ArrayDeque<>();
   private final ArrayDeque<Unprocessed> unprocessed = new ArrayDeque<>();
   private final ArrayDeque<InTransit> inTransit = new ArrayDeque<>();
@@ -93,46 +90,36 @@ public final class Ingress {
   private int earlyRoundCount;
   private boolean hasThrottled;
 
-  public Ingress(
-      TaskServices services,
-      TaskLifecycle lifecycle,
+  Ingress(
+      TaskContext task,
+      BlockExecutor executor,
       Admission admission,
       TableFlusher flusher,
       SpillKeyCheck spillKeyCheck,
-      InputPositions positions,
-      Inbox inbox,
-      Outbox outbox,
-      StallTracker stalls,
-      TaskTracer tracer) {
-    this.services = services;
-    this.lifecycle = lifecycle;
+      StallTracker stalls) {
+    this.task = task;
+    this.executor = executor;
     this.admission = admission;
     this.flusher = flusher;
     this.spillKeyCheck = spillKeyCheck;
-    producers = positions.getProducers();
-    this.inbox = inbox;
-    this.outbox = outbox;
     this.stalls = stalls;
-    forwardedProducers = new ForwardedProducers(services.forwarderMonitor());
-    directProducers = new DirectProducers(services.latestClientOutage());
-    this.tracer = tracer;
-    creationNanos = services.loop().getNanoTime();
+    producers = task.positions().getProducers();
+    inbox = task.inbox();
+    outbox = task.outbox();
+    forwardedProducers = new ForwardedProducers(task.worker().forwarderMonitor());
+    directProducers = new DirectProducers(task.worker().clients()::findLatestOutage);
+    creationNanos = task.loop().getNanoTime();
     lastBlockedNanos = creationNanos - 1;
     ownershipConfirmedNanos = creationNanos - 1;
   }
 
-  /**
-   * Queues a batch, whose {@code forwarder} is null if it has come directly.
-   *
-   * @param tracksProducers whether the stalls on the batch's path must be watched
-   */
+  /** Queues a batch, whose {@code forwarder} is null if it has come directly. */
   public void offer(
-      ProducerBatch batch,
-      @Nullable Forwarder forwarder,
-      boolean tracksProducers,
-      Consumer<ProduceResult> callback) {
-    EventLoop loop = services.loop();
-    services.metrics().addClientBytes(batch.payload().length());
+      ProducerBatch batch, @Nullable Forwarder forwarder, Consumer<ProduceResult> callback) {
+    task.sleep().wakeUp();
+    boolean tracksProducers = executor.tracksProducers();
+    EventLoop loop = task.loop();
+    task.worker().metrics().addClientBytes(batch.payload().length());
     // A connection may outlast the task's stay here, whose end redirects admitted batches.
     ProducerBatch logged =
         batch.withSession(Long.hashCode(batch.sessionId() + creationNanos), batch.lastRecord());
@@ -145,7 +132,7 @@ public final class Ingress {
       forwardedProducers.recordBatch(
           logged.getSenderId(), batch.getSenderId(), tracksProducers ? forwarder : null);
       if (tracksProducers && forwarder == null && batch.payload().length() > 0) {
-        long sendTimeMs = services.batchDecoder().peekTimestamps(batch.payload()).firstMs();
+        long sendTimeMs = task.worker().batchDecoder().peekTimestamps(batch.payload()).firstMs();
         directProducers.recordBatch(
             logged.getSenderId(), loop.getWallTimeMs() - sendTimeMs, getMonotonicMs());
       }
@@ -167,7 +154,7 @@ public final class Ingress {
       }
       if (verdict == Verdict.OWN_KEYS && getAgeNanos(waiting.getFirst()) <= MAX_WAIT_NANOS) {
         if (!canAdmit) {
-          lastBlockedNanos = services.loop().getNanoTime();
+          lastBlockedNanos = task.loop().getNanoTime();
         }
         break;
       }
@@ -183,7 +170,7 @@ public final class Ingress {
     List<Outbox.Mark> rowMarks = List.of();
     while (!unprocessed.isEmpty()
         && unprocessed.getFirst().endBlockNumber <= inbox.getReleasedEndNumber()
-        && !admission.hasQueuedOutputs()
+        && !executor.hasQueuedOutputs()
         && canMarkRows) {
       Unprocessed batch = unprocessed.removeFirst();
       if (marks == null) {
@@ -286,7 +273,7 @@ public final class Ingress {
     ProducerBatch batch = request.input.batch();
     ProducerTable.Verdict verdict;
     try {
-      verdict = producers.classify(batch, services.batchDecoder());
+      verdict = producers.classify(batch, task.worker().batchDecoder());
     } catch (StateUnavailableException _) {
       // The read has started, and the client's retry finds its result.
       recordRefusal(waiting.removeFirst());
@@ -298,7 +285,7 @@ public final class Ingress {
         && request.arrivalNanos - ownershipConfirmedNanos > 0) {
       if (!isProbingLog) {
         isProbingLog = true;
-        services.loop().execute(this::confirmOwnership);
+        task.loop().execute(this::confirmOwnership);
       }
       return false;
     }
@@ -308,18 +295,18 @@ public final class Ingress {
 
   /** The task gets no new owner before it is frozen or this worker's log is sealed. */
   private void confirmOwnership() {
-    if (!lifecycle.isRunning()) {
+    if (!task.lifecycle().isRunning()) {
       isProbingLog = false;
       return;
     }
-    long startNanos = services.loop().getNanoTime();
-    services
+    long startNanos = task.loop().getNanoTime();
+    task.worker()
         .groupCommit()
         .probeLog(
             () -> {
               isProbingLog = false;
               ownershipConfirmedNanos = startNanos;
-              if (lifecycle.isRunning()) {
+              if (task.lifecycle().isRunning()) {
                 advance();
               }
             });
@@ -354,7 +341,7 @@ public final class Ingress {
     unprocessed.add(new Unprocessed(request, result, inbox.getNextBlockNumber()));
     if (earlyRoundCount < EARLY_ROUND_COUNT && unprocessed.size() == 1) {
       earlyRoundCount++;
-      services.loop().schedule(Duration.ZERO, this::startRoundIfRunning);
+      task.loop().schedule(Duration.ZERO, this::startRoundIfRunning);
     }
   }
 
@@ -365,7 +352,7 @@ public final class Ingress {
       measureBatch(request.input);
     }
     spilled.add(request);
-    services.groupCommit().whenBatchesDurable(() -> answerFirstSpilled(result));
+    task.worker().groupCommit().whenBatchesDurable(() -> answerFirstSpilled(result));
   }
 
   private void answerFirstSpilled(ProduceResult result) {
@@ -389,7 +376,7 @@ public final class Ingress {
 
   private void recordDelay(Request request) {
     if (request.isFromOrdinaryProducer()) {
-      long timeMs = inbox.readTimeMs(services.loop().getWallTimeMs());
+      long timeMs = inbox.readTimeMs(task.loop().getWallTimeMs());
       long ageMs = Duration.ofNanos(getAgeNanos(request)).toMillis();
       stalls.recordDelay(request.input.batch().getSenderId(), timeMs - ageMs, timeMs);
     }
@@ -400,21 +387,21 @@ public final class Ingress {
     Bytes records = SourcePayload.readRecords(batch);
     if (records.length() > 0) {
       admittedRecords += batch.recordCount();
-      TimestampRange timestamps = services.batchDecoder().peekTimestamps(records);
+      TimestampRange timestamps = task.worker().batchDecoder().peekTimestamps(records);
       latestTimestampMs = Math.max(latestTimestampMs, timestamps.latestMs());
-      tracer.onBatchAdmitted(inbox.getNextBlockNumber() - 1, input, timestamps);
+      task.tracer().onBatchAdmitted(inbox.getNextBlockNumber() - 1, input, timestamps);
     }
   }
 
   private void startRoundIfRunning() {
-    if (lifecycle.isRunning()) {
-      services.groupCommit().startBatchRound();
+    if (task.lifecycle().isRunning()) {
+      task.worker().groupCommit().startBatchRound();
     }
   }
 
   private void answer(Request request, ProduceResult result) {
     if (getAgeNanos(request) > THROTTLING_DELAY_NANOS) {
-      services.metrics().addThrottledBatch();
+      task.worker().metrics().addThrottledBatch();
     }
     if (isDelayed(request) || result instanceof ProduceResult.Refused) {
       hasThrottled = true;
@@ -426,11 +413,11 @@ public final class Ingress {
   }
 
   private long getMonotonicMs() {
-    return TimeUnit.NANOSECONDS.toMillis(services.loop().getNanoTime());
+    return TimeUnit.NANOSECONDS.toMillis(task.loop().getNanoTime());
   }
 
   private long getAgeNanos(Request request) {
-    return services.loop().getNanoTime() - request.arrivalNanos;
+    return task.loop().getNanoTime() - request.arrivalNanos;
   }
 
   private static boolean areAcknowledged(List<Outbox.Mark> marks) {

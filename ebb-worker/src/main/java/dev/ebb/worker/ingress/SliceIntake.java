@@ -1,12 +1,13 @@
 package dev.ebb.worker.ingress;
 
 import dev.ebb.cluster.trace.Trace;
-import dev.ebb.worker.commit.GroupCommit;
-import dev.ebb.worker.context.TaskServices;
+import dev.ebb.worker.context.TaskContext;
+import dev.ebb.worker.execution.BlockExecutor;
+import dev.ebb.worker.execution.TaskLog;
+import dev.ebb.worker.execution.TaskTurns;
 import dev.ebb.worker.format.Block;
 import dev.ebb.worker.format.Input;
 import dev.ebb.worker.input.InputPositions;
-import dev.ebb.worker.trace.TaskTracer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,29 +15,25 @@ import org.jspecify.annotations.Nullable;
  * can be is done once for them all. Close it before anything else uses the task.
  */
 public final class SliceIntake implements AutoCloseable {
-  private final AdmittingTask task;
+  private final TaskContext task;
+  private final BlockExecutor executor;
+  private final TaskTurns turns;
+  private final TaskLog log;
   private final Admission admission;
-  private final TaskTracer tracer;
-  private final GroupCommit groupCommit;
-  private final InputPositions positions;
   private final int layoutVersion;
   private final long nowMs;
   private final boolean hadCapacity;
   private int admittedBytes;
 
-  public SliceIntake(
-      AdmittingTask task,
-      TaskServices services,
-      Admission admission,
-      InputPositions positions,
-      TaskTracer tracer) {
+  SliceIntake(
+      TaskContext task, BlockExecutor executor, TaskTurns turns, TaskLog log, Admission admission) {
     this.task = task;
+    this.executor = executor;
+    this.turns = turns;
+    this.log = log;
     this.admission = admission;
-    this.positions = positions;
-    this.tracer = tracer;
-    groupCommit = services.groupCommit();
-    layoutVersion = services.versions().getLayout().version();
-    nowMs = services.loop().getWallTimeMs();
+    layoutVersion = task.pipeline().getLayout().version();
+    nowMs = task.loop().getWallTimeMs();
     hadCapacity = admission.hasCapacity();
   }
 
@@ -49,17 +46,17 @@ public final class SliceIntake implements AutoCloseable {
     if (slice.version() > layoutVersion) {
       return false; // Not even its source has been validated.
     }
-    InputPositions.Verdict verdict = positions.classify(slice, isOldest);
+    InputPositions.Verdict verdict = task.positions().classify(slice, isOldest);
     if (verdict != InputPositions.Verdict.NEXT || !hadCapacity || admission.isInboxFull()) {
       return verdict == InputPositions.Verdict.DUPLICATE;
     }
-    if (slice.version() > task.getVersion()) {
-      task.upgradeVersion(); // A version can read only its own and earlier records.
+    if (slice.version() > executor.getVersion()) {
+      turns.upgradeVersion(); // A version can read only its own and earlier records.
     }
     admission.addInput(slice, nowMs);
     admittedBytes += Block.getSizeBytes(slice);
     if (trace != null && !admission.isSpilling()) {
-      tracer.onSliceAdmitted(task.getNextBlockNumber() - 1, trace);
+      task.tracer().onSliceAdmitted(log.getNextBlockNumber() - 1, trace);
     }
     return true;
   }
@@ -67,8 +64,8 @@ public final class SliceIntake implements AutoCloseable {
   @Override
   public void close() {
     if (admittedBytes > 0) {
-      groupCommit.onSlicesAdmitted(task, admittedBytes);
-      task.scheduleIfRunnable();
+      task.worker().groupCommit().onSlicesAdmitted(log, admittedBytes);
+      turns.scheduleIfRunnable();
     }
   }
 }

@@ -2,20 +2,18 @@ package dev.ebb.worker.ingress;
 
 import dev.ebb.runtime.graph.Speculation;
 import dev.ebb.runtime.graph.Topology;
-import dev.ebb.runtime.keyed.TaskState;
 import dev.ebb.runtime.operator.CallGuard;
 import dev.ebb.runtime.operator.ChainExecutor;
 import dev.ebb.runtime.operator.FirstKeyCheck;
-import dev.ebb.worker.context.TaskLifecycle;
-import dev.ebb.worker.context.TaskServices;
+import dev.ebb.worker.context.TaskContext;
+import dev.ebb.worker.execution.BlockExecutor;
+import dev.ebb.worker.execution.TaskTurns;
 import dev.ebb.worker.format.Block;
 import dev.ebb.worker.format.Input;
 import dev.ebb.worker.input.BlockReader;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,29 +28,18 @@ public final class SpillKeyCheck {
     REFUSED
   }
 
-  private final AdmittingTask task;
-  private final TaskLifecycle lifecycle;
-  private final TaskState state;
+  private final TaskContext task;
+  private final BlockExecutor blocks;
+  private final TaskTurns turns;
   private final CallGuard callGuard;
-  private final Predicate<Consumer<BooleanSupplier>> turnRunner;
-  private final TaskServices services;
   private boolean isEnabled;
   private @Nullable Job job;
 
-  /** {@code turnRunner} is {@code TaskScheduler#tryRunExtraTurn} for {@code task}. */
-  public SpillKeyCheck(
-      AdmittingTask task,
-      TaskServices services,
-      TaskLifecycle lifecycle,
-      TaskState state,
-      CallGuard callGuard,
-      Predicate<Consumer<BooleanSupplier>> turnRunner) {
-    this.lifecycle = lifecycle;
-    this.state = state;
-    this.callGuard = callGuard;
-    this.turnRunner = turnRunner;
+  SpillKeyCheck(TaskContext task, BlockExecutor blocks, TaskTurns turns) {
     this.task = task;
-    this.services = services;
+    this.blocks = blocks;
+    this.turns = turns;
+    callGuard = task.callGuard();
   }
 
   /** Enable it only during a halt for a call that had a key, which the check never reaches. */
@@ -81,13 +68,14 @@ public final class SpillKeyCheck {
 
   /** Returns null if no batch can be checked. A search for a skipped call fails all others. */
   private @Nullable Topology findTopology() {
-    if (!isEnabled || !lifecycle.isRunning() || !callGuard.listRecordsToSkip().isEmpty()) {
+    if (!isEnabled || !task.lifecycle().isRunning() || !callGuard.listRecordsToSkip().isEmpty()) {
       return null;
     }
-    Topology topology = services.versions().findTopology(task.getVersion(), task.getCoreIndex());
+    Topology topology =
+        task.pipeline().versions().findTopology(blocks.getVersion(), turns.getCoreIndex());
     return topology != null
-            && services.versions().mayCheckKeys(task.getVersion())
-            && FirstKeyCheck.supportsChain(task.getId(), topology)
+            && task.pipeline().versions().mayCheckKeys(blocks.getVersion())
+            && FirstKeyCheck.supportsChain(task.id(), topology)
         ? topology
         : null;
   }
@@ -103,25 +91,27 @@ public final class SpillKeyCheck {
     Job(Input.Produced input, Topology topology) {
       this.input = input;
       this.topology = topology;
-      var block = new Block(task.getNextBlockNumber(), input.originTimeMs(), List.of(input));
-      reader = new BlockReader(block, services.batchDecoder());
+      var block =
+          new Block(task.inbox().getNextBlockNumber(), input.originTimeMs(), List.of(input));
+      reader = new BlockReader(block, task.worker().batchDecoder());
     }
 
     void scheduleTurn() {
-      services.loop().schedule(Duration.ZERO, this::takeTurn);
+      task.loop().schedule(Duration.ZERO, this::takeTurn);
     }
 
     private void takeTurn() {
       if (!equals(job)) {
         return;
       }
-      if (!lifecycle.isRunning() || !turnRunner.test(this::runBatches)) {
+      if (!task.lifecycle().isRunning()
+          || !task.worker().scheduler().tryRunExtraTurn(turns, this::runBatches)) {
         verdict = Verdict.REFUSED;
       }
       if (verdict == Verdict.PENDING) {
         scheduleTurn();
-      } else if (lifecycle.getPhase() != TaskLifecycle.Phase.CLOSED) {
-        task.advance();
+      } else if (!task.lifecycle().isClosed()) {
+        task.onUnblocked().run();
       }
     }
 
@@ -138,7 +128,7 @@ public final class SpillKeyCheck {
         }
       } finally {
         if (topology.graph().hasAbandonedCall()) {
-          services.versions().disableKeyCheck(task.getVersion());
+          task.pipeline().versions().disableKeyCheck(blocks.getVersion());
         }
       }
       if (topology.graph().hasAbandonedCall()) {
@@ -147,11 +137,11 @@ public final class SpillKeyCheck {
     }
 
     private FirstKeyCheck beginCheck() {
-      check = new FirstKeyCheck(task.getId(), topology, state.createDetachedView());
+      check = new FirstKeyCheck(task.id(), topology, task.state().createDetachedView());
       ChainExecutor executor = check.getExecutor();
       callGuard.beginBlock(/* loggedSkips= */ null);
       executor.setCallGuard(callGuard);
-      executor.setExternalValues(services.externalValues());
+      executor.setExternalValues(task.pipeline().externalValues());
       executor.beginBlock(reader.getBlock().number(), reader.getBlock().timeMs());
       return check;
     }

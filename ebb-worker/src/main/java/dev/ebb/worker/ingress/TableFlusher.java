@@ -4,7 +4,8 @@ import dev.ebb.cluster.TaskId;
 import dev.ebb.runtime.graph.TablePaths;
 import dev.ebb.runtime.graph.Topology;
 import dev.ebb.worker.context.FlushRequest;
-import dev.ebb.worker.context.TaskServices;
+import dev.ebb.worker.context.TaskContext;
+import dev.ebb.worker.execution.BlockExecutor;
 import dev.ebb.worker.input.Inbox;
 import dev.ebb.worker.output.Outbox;
 import java.time.Duration;
@@ -37,9 +38,8 @@ public final class TableFlusher {
     }
   }
 
-  private final AdmittingTask task;
-  private final TaskServices services;
-  private final Admission admission;
+  private final TaskContext task;
+  private final BlockExecutor executor;
   private final Inbox inbox;
   private final Outbox outbox;
   private final Map<TaskId, Long> flushedEndsByTarget = new HashMap<>();
@@ -49,18 +49,16 @@ public final class TableFlusher {
   private Set<String> awaitedTables = Set.of();
   private int pathsVersion;
 
-  public TableFlusher(
-      AdmittingTask task, TaskServices services, Admission admission, Inbox inbox, Outbox outbox) {
+  TableFlusher(TaskContext task, BlockExecutor executor) {
     this.task = task;
-    this.services = services;
-    this.admission = admission;
-    this.inbox = inbox;
-    this.outbox = outbox;
+    this.executor = executor;
+    inbox = task.inbox();
+    outbox = task.outbox();
   }
 
   /** Takes a request to this task, which must be running. */
   public void onRequest(FlushRequest request, Runnable onFlushed) {
-    task.wakeUp();
+    task.sleep().wakeUp();
     ReceivedRequest received = receivedBySource.get(request.source());
     if (received == null || !received.request.equals(request)) {
       received = new ReceivedRequest(request, inbox.getNextBlockNumber());
@@ -76,7 +74,7 @@ public final class TableFlusher {
     if (sent != null && sent.request.equals(request)) {
       sentByTarget.remove(request.target());
       flushedEndsByTarget.put(request.target(), sent.endSequence);
-      task.advance();
+      task.onUnblocked().run();
     }
   }
 
@@ -94,7 +92,7 @@ public final class TableFlusher {
    * Returns whether the outbox has all rows of the released blocks, and their targets are known.
    */
   boolean canMarkRows() {
-    return tryUpdatePaths() && (targets.chains().isEmpty() || !admission.hasUnfinishedWork());
+    return tryUpdatePaths() && (targets.chains().isEmpty() || !executor.hasUnfinishedWork());
   }
 
   /**
@@ -104,7 +102,7 @@ public final class TableFlusher {
   boolean isAwaitingTable() {
     return !tryUpdatePaths()
         || (!awaitedTables.isEmpty()
-            && awaitedTables.stream().anyMatch(services.mayBeLoadingTable()));
+            && awaitedTables.stream().anyMatch(task.pipeline().mayBeLoadingTable()));
   }
 
   /** Returns whether {@code marks} are flushed, and otherwise sends the requests that are due. */
@@ -118,15 +116,18 @@ public final class TableFlusher {
 
   /** Returns false until the task's version is loaded. */
   private boolean tryUpdatePaths() {
-    if (pathsVersion != task.getVersion()) {
-      Topology topology = services.versions().findTopology(task.getVersion(), task.getCoreIndex());
+    if (pathsVersion != executor.getVersion()) {
+      Topology topology =
+          task.pipeline()
+              .versions()
+              .findTopology(executor.getVersion(), executor.getBinding().getCoreIndex());
       if (topology == null) {
         return false;
       }
-      pathsVersion = task.getVersion();
+      pathsVersion = executor.getVersion();
       TablePaths paths = topology.graph().getTablePaths();
-      targets = paths.getTargets(task.getId().chain());
-      awaitedTables = paths.getAwaitedTables(task.getId().chain());
+      targets = paths.getTargets(task.id().chain());
+      awaitedTables = paths.getAwaitedTables(task.id().chain());
       outbox.setTableChains(targets.chains());
     }
     return true;
@@ -138,10 +139,10 @@ public final class TableFlusher {
         || flushedEndsByTarget.getOrDefault(target, 0L) >= mark.endSequence()) {
       return true;
     }
-    long nowNanos = services.loop().getNanoTime();
+    long nowNanos = task.loop().getNanoTime();
     SentRequest sent = sentByTarget.get(target);
     if (sent == null) {
-      var request = new FlushRequest(task.getId(), target, services.loop().getRandom().nextLong());
+      var request = new FlushRequest(task.id(), target, task.loop().getRandom().nextLong());
       sendRequest(new SentRequest(request, mark.channel().getAcknowledgedEnd(), nowNanos));
     } else if (nowNanos - sent.sendNanos > RETRY_NANOS) {
       sendRequest(new SentRequest(sent.request, sent.endSequence, nowNanos));
@@ -151,7 +152,7 @@ public final class TableFlusher {
 
   private void sendRequest(SentRequest sent) {
     sentByTarget.put(sent.request.target(), sent);
-    services.flushRequester().accept(sent.request);
+    task.worker().flushRequester().accept(sent.request);
   }
 
   private boolean tryAnswerRequest(ReceivedRequest received) {
@@ -161,7 +162,7 @@ public final class TableFlusher {
       // A slice has reached its key's task, so nothing waits for the cycles within the chain.
       received.marks =
           outbox.markTableChannels().stream()
-              .filter(mark -> mark.channel().getTarget().chain() != task.getId().chain())
+              .filter(mark -> mark.channel().getTarget().chain() != task.id().chain())
               .toList();
     }
     if (received.marks == null || !pollMarks(received.marks)) {

@@ -110,7 +110,7 @@ final class Migration implements StandbyFeed.Listener {
   /** An urgent migration does not wait for the end of a round. */
   void start(Duration timeout, boolean isUrgent) {
     this.isUrgent = isUrgent;
-    task.setLeaving(true);
+    task.getTurns().setLeaving(true);
     deadlineTimer = worker.loop().schedule(timeout, () -> abort("the deadline has passed"));
     feed.startMigration(this);
   }
@@ -128,9 +128,9 @@ final class Migration implements StandbyFeed.Listener {
       return;
     }
     startTimer(MAX_ROUND_WAIT, this::endRoundWait);
-    GroupCommit groupCommit = worker.taskServices().groupCommit();
+    GroupCommit groupCommit = worker.resources().groupCommit();
     Runnable onRoundEnded = () -> worker.loop().execute(this::endRoundWait);
-    task.whenBlockEnds(onRoundEnded);
+    task.getTurns().whenBlockEnds(onRoundEnded);
     if (worker.control().getDeployment().chains().get(task.getId().chain()).isSource()) {
       groupCommit.whenBatchesDurable(onRoundEnded);
     } else {
@@ -204,7 +204,7 @@ final class Migration implements StandbyFeed.Listener {
   /** Releases what the migration holds. It leaves a frozen task frozen. */
   void end() {
     state = State.ENDED;
-    task.setLeaving(false);
+    task.getTurns().setLeaving(false);
     deadlineTimer.cancel();
     deferral.cancel();
     waitTimer.cancel();
@@ -233,7 +233,7 @@ final class Migration implements StandbyFeed.Listener {
     state = State.AWAITING_BLOCK_END;
     startTimer(MAX_BLOCK_WAIT, this::interruptBlockIfReplayIsShort);
     feed.hurryDeltas(/* throttlesTask= */ false); // A blocked task could not end its block.
-    task.runBetweenBlocks(this::cutTask);
+    task.getTurns().runBetweenBlocks(this::cutTask);
   }
 
   private void cutTask() {
@@ -265,7 +265,8 @@ final class Migration implements StandbyFeed.Listener {
 
   /** The replay of a task that waits for reads would take far longer than its execution time. */
   private void interruptBlockIfReplayIsShort() {
-    boolean isWaitingForReads = task.isWaitingForStore() && task.getStore().isWritable();
+    boolean isWaitingForReads =
+        task.getExecutor().isWaitingForStore() && task.getStore().isWritable();
     if (feed.getReplayNanos() <= MAX_REPLAY_NANOS && !isWaitingForReads) {
       interruptBlock();
     } else {
@@ -294,11 +295,11 @@ final class Migration implements StandbyFeed.Listener {
     state = State.FROZEN;
     freezeNanos = worker.loop().getNanoTime();
     limitPause();
-    deferral = worker.taskServices().scheduler().getHandovers().addHandover(MAX_PAUSE);
+    deferral = worker.resources().scheduler().getHandovers().addHandover(MAX_PAUSE);
     task.freeze();
-    GroupCommit groupCommit = worker.taskServices().groupCommit();
+    GroupCommit groupCommit = worker.resources().groupCommit();
     var logEndIndex = new AtomicLong();
-    groupCommit.commitTasks(List.of(task), () -> handOver(logEndIndex.get()));
+    groupCommit.commitTasks(List.of(task.getLog()), () -> handOver(logEndIndex.get()));
     logEndIndex.set(groupCommit.getNextIndex());
     if (snapshot != null) {
       feed.addCut(snapshot); // It follows the task's last entry, so the target reads no log.
@@ -350,7 +351,7 @@ final class Migration implements StandbyFeed.Listener {
 
   private void recordPause() {
     worker
-        .taskServices()
+        .resources()
         .metrics()
         .addMigrationPause(Duration.ofNanos(worker.loop().getNanoTime() - freezeNanos));
   }

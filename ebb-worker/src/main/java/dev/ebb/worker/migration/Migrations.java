@@ -52,7 +52,7 @@ public final class Migrations implements AutoCloseable {
     }
     Attempt previous = attempts.get(request.task());
     // A migration could not end then, and its commit would queue behind the log.
-    boolean isLogStalled = worker.taskServices().groupCommit().isStalled();
+    boolean isLogStalled = worker.resources().groupCommit().isStalled();
     if (isLogStalled && previous != null && previous.migration != null) {
       previous.migration.abort("its source's log has stalled");
     }
@@ -108,9 +108,10 @@ public final class Migrations implements AutoCloseable {
     Task task = owned.getTask();
     LOG.warn("The disk is full, so {} recovers {}", attempt.request.target().node(), task.getId());
     task.freeze();
-    GroupCommit groupCommit = worker.taskServices().groupCommit();
+    GroupCommit groupCommit = worker.resources().groupCommit();
     var logEndIndex = new AtomicLong();
-    groupCommit.commitTasks(List.of(task), () -> submitTransfer(owned, attempt, logEndIndex.get()));
+    groupCommit.commitTasks(
+        List.of(task.getLog()), () -> submitTransfer(owned, attempt, logEndIndex.get()));
     logEndIndex.set(groupCommit.getNextIndex());
   }
 

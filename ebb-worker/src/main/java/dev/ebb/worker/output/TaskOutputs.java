@@ -11,6 +11,7 @@ import dev.ebb.deploy.PipelineVersions;
 import dev.ebb.runtime.keyed.TaskState;
 import dev.ebb.runtime.operator.ChainOutput;
 import dev.ebb.runtime.operator.HandoffBuffer;
+import dev.ebb.runtime.watermark.WatermarkReport;
 import dev.ebb.state.StateUnavailableException;
 import dev.ebb.worker.format.Block;
 import dev.ebb.worker.format.Discontinuity;
@@ -41,6 +42,7 @@ public final class TaskOutputs implements ChainOutput {
   private final TaskTracer tracer;
   private final TaskState state;
   private final Outbox outbox;
+  private final WatermarkPublisher watermarks;
   private final Map<String, OutputPartition> partitions = new LinkedHashMap<>();
   private final Map<String, Long> newRecordCounts = new HashMap<>();
   private final ArrayDeque<HeldBlock> heldBlocks = new ArrayDeque<>();
@@ -63,6 +65,7 @@ public final class TaskOutputs implements ChainOutput {
     this.tracer = tracer;
     this.state = state;
     this.outbox = outbox;
+    watermarks = new WatermarkPublisher(outbox, loop::getNanoTime);
     snapshot
         .outputs()
         .forEach(
@@ -120,7 +123,9 @@ public final class TaskOutputs implements ChainOutput {
    * @param isReplayed whether an earlier owner has output them, so that their latency does not
    *     count
    */
-  public void finishBlock(Block block, int version, boolean isReplayed) {
+  public void holdOutputs(
+      Block block, int version, @Nullable WatermarkReport report, boolean isReplayed) {
+    tracer.onBlockProcessed(block.number());
     HeldSlices slices = outbox.finishBlock(block, version);
     var traceTargets = new ArrayList<Consumer<Trace>>();
     traceTargets.add(trace -> slices.attachTrace(trace, tracer.getRandom()));
@@ -143,6 +148,9 @@ public final class TaskOutputs implements ChainOutput {
       }
     }
     heldBlocks.add(new HeldBlock(block, traceTargets, releases));
+    if (report != null) {
+      watermarks.addReport(block.number(), report);
+    }
   }
 
   /** Lets the records of the blocks before {@code endBlockNumber} leave the task. */
@@ -155,6 +163,16 @@ public final class TaskOutputs implements ChainOutput {
       }
       held.releases.forEach(Runnable::run);
     }
+    watermarks.onBlocksReleased(endBlockNumber);
+  }
+
+  public PublishedWatermarks publishWatermarks() {
+    return watermarks.publishWatermarks();
+  }
+
+  /** Returns an {@code earlier} snapshot without the slices that have been acknowledged since. */
+  public TaskSnapshot removeAcknowledgedSlices(TaskSnapshot earlier) {
+    return earlier.withChannels(outbox.removeAcknowledgedSlices(earlier.channels()));
   }
 
   /**
@@ -162,7 +180,9 @@ public final class TaskOutputs implements ChainOutput {
    * that must wait for the store, and then runs {@code retry}.
    */
   public boolean trySkipAhead(int chain, Runnable retry) {
-    release(Long.MAX_VALUE);
+    if (!heldBlocks.isEmpty()) {
+      release(heldBlocks.getLast().block.number() + 1);
+    }
     var skipped = new ArrayList<>(List.of(getPartition(Pipeline.DEAD_LETTER_TOPIC)));
     versions.getLayout().stages().stream()
         .filter(stage -> stage.chain() == chain && stage.kind() == Layout.Kind.OUTPUT_TOPIC)

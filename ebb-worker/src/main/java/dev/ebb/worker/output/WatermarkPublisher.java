@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * all slices up to it. They can then take any path to any owner of a target without overtaking a
  * record.
  */
-public final class WatermarkPublisher {
+final class WatermarkPublisher {
   /** While a target is down, later blocks replace one report instead of queuing more. */
   private static final int MAX_PENDING_REPORTS = 16;
 
@@ -39,7 +39,7 @@ public final class WatermarkPublisher {
   private BlockReport latest = delivered;
   private List<TaskId> laggingTargets = List.of();
 
-  public WatermarkPublisher(Outbox outbox, LongSupplier nanoClock) {
+  WatermarkPublisher(Outbox outbox, LongSupplier nanoClock) {
     this.outbox = outbox;
     this.nanoClock = nanoClock;
   }

@@ -127,7 +127,8 @@ final class CheckpointRound {
   /** An idle task commits only a new log index, so that it never prevents the log's truncation. */
   private void commitAllTasks() {
     // The target of a handover would have to load the new indexes while its task is paused.
-    if (commits.stream().anyMatch(each -> each.checkpointer.getOwnedTask().getTask().isFrozen())) {
+    if (commits.stream()
+        .anyMatch(each -> each.checkpointer.getOwnedTask().getTask().getLifecycle().isFrozen())) {
       worker.loop().schedule(HANDOVER_POLL_INTERVAL, this::commitAllTasks);
       return;
     }

@@ -69,7 +69,7 @@ final class CheckpointScheduler {
   CheckpointScheduler(WorkerServices worker, Duration interval, Predicate<TaskId> isLocal) {
     this.worker = worker;
     maxIntervalNanos = interval.toNanos();
-    roundGate = worker.taskServices().scheduler().createCatchUpGate();
+    roundGate = worker.resources().scheduler().createCatchUpGate();
     collector = new BundleCollector(worker, isLocal);
     startNanos = worker.loop().getNanoTime();
     memberChangeNanos = startNanos;
@@ -194,7 +194,7 @@ final class CheckpointScheduler {
       owned.lock(
           () -> {
             pendingCaptures.add(checkpointer);
-            owned.getTask().runBetweenBlocks(() -> runPendingCapture(checkpointer));
+            owned.getTask().getTurns().runBetweenBlocks(() -> runPendingCapture(checkpointer));
           });
     } else {
       stopAwaitingTask(checkpointer);

@@ -19,7 +19,7 @@ public record Cut(int epoch, TaskSnapshot snapshot, long logIndex, long seriesBa
         owned.getEpoch(),
         snapshot,
         groupCommit.getNextIndex(),
-        owned.getTask().getChangelogRecorder().getSeriesBase());
+        owned.getTask().getExecutor().getChangelogRecorder().getSeriesBase());
   }
 
   public Cut withSnapshot(TaskSnapshot newSnapshot) {

@@ -113,7 +113,7 @@ public final class CutService {
       case RELEASE -> releaseTasks();
       case RENEW -> renewLocks();
     }
-    int version = worker.taskServices().versions().getDeployment().getVersion();
+    int version = worker.pipeline().versions().getDeployment().getVersion();
     return participants.values().stream()
         .filter(each -> each.isInCut() || (step == Step.LOCK && each.isAwaitingLock()))
         .map(
@@ -124,7 +124,7 @@ public final class CutService {
                     version,
                     participant.isAwaitingLock(),
                     participant.phase == Phase.AWAITING_BLOCK_END
-                        ? participant.task.getTotalExecutionNanos()
+                        ? participant.task.getTurns().getTotalExecutionNanos()
                         : 0))
         .toList();
   }
@@ -154,7 +154,7 @@ public final class CutService {
   }
 
   private void setDeferringSlowCalls(boolean isDeferring) {
-    worker.taskServices().scheduler().setDeferringSlowCalls(isDeferring);
+    worker.resources().scheduler().setDeferringSlowCalls(isDeferring);
   }
 
   private void releaseTasksAfter(Duration timeout) {
@@ -197,14 +197,14 @@ public final class CutService {
     void suspendTask() {
       if (phase == Phase.LOCKED) {
         phase = Phase.SUSPENDED;
-        task.setSuspended(true);
+        task.getInput().setSuspended(true);
       }
     }
 
     void startCapture() {
       if (phase == Phase.SUSPENDED && task.isRunning()) {
         phase = Phase.AWAITING_BLOCK_END;
-        task.runBetweenBlocks(this::captureTask);
+        task.getTurns().runBetweenBlocks(this::captureTask);
       } else if (phase != Phase.AWAITING_BLOCK_END) {
         releaseTask();
       }
@@ -212,7 +212,7 @@ public final class CutService {
 
     void releaseTask() {
       if (holdsLock() && !owned.isClosed()) {
-        task.setSuspended(false);
+        task.getInput().setSuspended(false);
         owned.setInBackup(false);
         owned.unlock();
       }
@@ -239,7 +239,7 @@ public final class CutService {
               owned.setInBackup(false);
             });
         table.getCheckpoints().captureTask(checkpointer);
-        task.setSuspended(false);
+        task.getInput().setSuspended(false);
       }
     }
   }

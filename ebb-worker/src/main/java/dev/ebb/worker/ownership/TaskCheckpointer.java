@@ -41,7 +41,7 @@ final class TaskCheckpointer {
     this.owned = owned;
     this.worker = worker;
     task = owned.getTask();
-    capturedVersion = task.getVersion();
+    capturedVersion = task.getExecutor().getVersion();
   }
 
   OwnedTask getOwnedTask() {
@@ -53,7 +53,7 @@ final class TaskCheckpointer {
   }
 
   boolean canCapture() {
-    return task.isRunning() || task.isAwaitingCheckpoint();
+    return task.isRunning() || task.getLifecycle().isAwaitingCheckpoint();
   }
 
   /**
@@ -61,9 +61,9 @@ final class TaskCheckpointer {
    * would repeat a long replay.
    */
   boolean isUrgent() {
-    return task.isAwaitingCheckpoint()
+    return task.getLifecycle().isAwaitingCheckpoint()
         || task.getStore().getUploadBacklog() != UploadBacklog.LOW
-        || task.getVersion() != capturedVersion
+        || task.getExecutor().getVersion() != capturedVersion
         || (needsEarlierLog() && getReplayNanos() > MAX_REPLAY_NANOS);
   }
 
@@ -74,7 +74,7 @@ final class TaskCheckpointer {
 
   /** Returns the execution time since the latest capture, which a replay would repeat. */
   long getReplayNanos() {
-    return task.getTotalExecutionNanos() - capturedExecutionNanos;
+    return task.getTurns().getTotalExecutionNanos() - capturedExecutionNanos;
   }
 
   /** Has the next capture write a manifest, whose name {@code onCommitted} gets once committed. */
@@ -85,13 +85,13 @@ final class TaskCheckpointer {
   /** Call it between blocks, with the task's lock. */
   Capture captureTask(Predicate<String> isSparse) {
     TaskSnapshot snapshot = task.takeSnapshot();
-    task.getChangelogRecorder().onCheckpointCaptured(snapshot);
-    capturedVersion = task.getVersion();
-    capturedExecutionNanos = task.getTotalExecutionNanos();
+    task.getExecutor().getChangelogRecorder().onCheckpointCaptured(snapshot);
+    capturedVersion = task.getExecutor().getVersion();
+    capturedExecutionNanos = task.getTurns().getTotalExecutionNanos();
     task.getStore().prepareCheckpoints(isSparse);
     String parent = owned.getCheckpoint();
     // Every block after the snapshot will be in this entry or a later one.
-    long logIndex = worker.taskServices().groupCommit().getNextIndex();
+    long logIndex = worker.resources().groupCommit().getNextIndex();
     return new Capture(
         snapshot,
         new Command.CommitCheckpoint(
@@ -102,7 +102,7 @@ final class TaskCheckpointer {
             parent,
             logIndex,
             capturedVersion,
-            task.hasPendingFault()),
+            task.getInput().hasPendingFault()),
         hasAdvanced(snapshot)
             || commitListener != null
             || task.getStore().hasChanges()
@@ -133,11 +133,11 @@ final class TaskCheckpointer {
   /** {@code epoch} is that of the capture. */
   void recordManifest(String name, Manifest manifest, int epoch) {
     committedBlockNumber = manifest.snapshot().nextBlockNumber();
-    task.markCheckpointed(committedBlockNumber);
+    task.getLog().markCheckpointed(committedBlockNumber);
     committedFirstUnprocessedNumber = manifest.snapshot().getFirstUnprocessedBlockNumber();
-    task.getChangelogRecorder().onCheckpointCommitted(manifest.snapshot());
+    task.getExecutor().getChangelogRecorder().onCheckpointCommitted(manifest.snapshot());
     collectGarbage(name, manifest, epoch);
-    if (task.isAwaitingCheckpoint()) {
+    if (task.getLifecycle().isAwaitingCheckpoint()) {
       task.resume();
     }
     if (commitListener != null) {

@@ -151,7 +151,7 @@ final class TaskRecovery implements AutoCloseable {
       return false;
     }
     return isStoppedByCrashes()
-        || (loadedTask != null && loadedTask.isStopped())
+        || (loadedTask != null && loadedTask.getLifecycle().isStopped())
         || getElapsedMs() >= MIN_WAIT_DURATION.toMillis();
   }
 
@@ -186,7 +186,7 @@ final class TaskRecovery implements AutoCloseable {
       releaseReadsIfBlocked(loadedTask);
     }
     boolean isWaitingForLog = reader != null && !reader.describeWait().isEmpty();
-    if (loadedTask != null && loadedTask.isServing() && !loadedTask.isHalted()) {
+    if (loadedTask != null && loadedTask.isServing() && !loadedTask.getInput().isHalted()) {
       if (findTransientState() == null) {
         LOG.info(
             "{} recovered in {} ms, with {} ms for its {}, {} ms for its log and {} ms of"
@@ -196,23 +196,24 @@ final class TaskRecovery implements AutoCloseable {
             loadMs,
             promotion == null ? "checkpoint" : "standby",
             logReadMs,
-            loadedTask.getTotalExecutionNanos() / 1_000_000);
+            loadedTask.getTurns().getTotalExecutionNanos() / 1_000_000);
       }
       listener.onRecovered(route.task());
     } else if (++pollCount % POLLS_PER_OWNERSHIP_READ == 0
         && !isReadingOwnership
         && (faults.isCrashLimitReached()
             || isWaitingForLog
-            || (loadedTask != null && loadedTask.isStopped()))) {
+            || (loadedTask != null && loadedTask.getLifecycle().isStopped()))) {
       readOwnership();
     }
   }
 
   /** A blocked task may wait for another one, whose recovery needs to read. */
   private void releaseReadsIfBlocked(Task task) {
-    if (task.canProcess()) {
+    if (task.getTurns().canProcess()) {
       storeWaitPollCount = 0;
-    } else if (!task.isWaitingForStore() || ++storeWaitPollCount > MAX_STORE_WAIT_POLL_COUNT) {
+    } else if (!task.getExecutor().isWaitingForStore()
+        || ++storeWaitPollCount > MAX_STORE_WAIT_POLL_COUNT) {
       setUnreplayedBytes(0);
     }
   }
@@ -244,8 +245,8 @@ final class TaskRecovery implements AutoCloseable {
     }
     faults = ownership.faults();
     applyOverride();
-    if (loadedTask != null && loadedTask.isHalted() && !faults.isCrashLimitReached()) {
-      loadedTask.continueProcessing(faults.recordsToSkip());
+    if (loadedTask != null && loadedTask.getInput().isHalted() && !faults.isCrashLimitReached()) {
+      loadedTask.getInput().continueProcessing(faults.recordsToSkip());
     }
     if (!hasStartedLoading && faults.allowsReplay()) {
       Optional.ofNullable(standbys.promoteStandby(ownership))
@@ -270,8 +271,9 @@ final class TaskRecovery implements AutoCloseable {
     task.getReplay().setSpeculative(false);
     if (findTransientState() == null) {
       List<Incarnation> writers = ownership.ranges().stream().map(range -> range.writer()).toList();
-      task.watchPreviousOwners(
-          new FailedOwners(worker, writers.stream().map(Incarnation::node).toList(), writers));
+      task.getInput()
+          .watchPreviousOwners(
+              new FailedOwners(worker, writers.stream().map(Incarnation::node).toList(), writers));
     }
     listener.onLoaded(new OwnedTask(task, route.epoch(), ownership.checkpoint()));
     if (isLogRead) {
@@ -283,9 +285,10 @@ final class TaskRecovery implements AutoCloseable {
   private void markEndOfLog(Task task) {
     TransientState transientState = findTransientState();
     if (transientState != null) {
-      task.restoreTransientState(transientState);
-      task.watchPreviousOwners(
-          new FailedOwners(worker, transientState.getFailoverWait().failedNodes(), List.of()));
+      task.getInput().restoreTransientState(transientState);
+      task.getInput()
+          .watchPreviousOwners(
+              new FailedOwners(worker, transientState.getFailoverWait().failedNodes(), List.of()));
       task.getReplay().serveBeforeBacklog(Objects.requireNonNull(promotion).onServing());
     }
     task.getReplay().markEndOfLog();
@@ -385,17 +388,17 @@ final class TaskRecovery implements AutoCloseable {
   }
 
   private Task createTask(TaskStore store, TaskSnapshot snapshot) {
-    return new Task(route.task(), worker.taskServices(), store, snapshot);
+    return new Task(route.task(), worker.resources(), worker.pipeline(), store, snapshot);
   }
 
   private void startReplay(Ownership ownership, Task task) {
     // The ownership record keeps a request until the next checkpoint, even if it has been met.
     TransientState transientState = findTransientState();
     if (transientState == null || transientState.isHalted()) {
-      task.getCallGuard().addRecordsToSkip(faults.recordsToSkip());
+      task.getTurns().getCallGuard().addRecordsToSkip(faults.recordsToSkip());
     }
     if (faults.isCrashLimitReached()) {
-      task.haltProcessing(faults.describeStop(), faults.hasFailedAfterFirstKey());
+      task.getInput().haltProcessing(faults.describeStop(), faults.hasFailedAfterFirstKey());
     }
     loadedTask = task;
     loadMs = getElapsedMs();

@@ -58,7 +58,7 @@ public final class TaskTable implements AutoCloseable {
     logReads =
         new RecoveryReads(RecoveryConnections.createBounded(worker.loop(), worker.network()));
     arrivals = new ArrivingTasks(worker.loop());
-    ticks = new TaskTicks(worker.taskServices());
+    ticks = new TaskTicks(worker.resources());
     checkpoints = new CheckpointScheduler(worker, checkpointInterval, tasks::containsKey);
     rangeAdvanceNanos = worker.loop().getNanoTime();
   }
@@ -200,7 +200,7 @@ public final class TaskTable implements AutoCloseable {
   }
 
   public void tick() {
-    worker.taskServices().limits().setTaskCount(tasks.size());
+    worker.resources().limits().setTaskCount(tasks.size());
     ticks.tick(worker.loop().getWallTimeMs());
     long nowNanos = worker.loop().getNanoTime();
     checkpoints.tick(nowNanos);
@@ -216,14 +216,19 @@ public final class TaskTable implements AutoCloseable {
     reportCount++;
     tasks.forEach(
         (id, owned) ->
-            reports.put(id, owned.getTask().takeReport((reportCount + id.shard()) % period != 0)));
+            reports.put(
+                id,
+                owned
+                    .getTask()
+                    .getReporter()
+                    .takeReport((reportCount + id.shard()) % period != 0)));
     List<TaskId> backpressuredTasks =
         reports.values().stream()
             .filter(TaskReport::isBackpressured)
             .map(TaskReport::task)
             .toList();
     List<Long> noRecords =
-        Collections.nCopies(worker.taskServices().versions().getLayout().chains().size(), 0L);
+        Collections.nCopies(worker.pipeline().versions().getLayout().chains().size(), 0L);
     recoveries.forEach(
         (id, recovery) -> {
           TaskReport report = reports.get(id);
@@ -278,7 +283,7 @@ public final class TaskTable implements AutoCloseable {
 
   /** A waiting task takes no checkpoint, and would otherwise prevent the log's truncation. */
   private void advanceOpenRanges() {
-    long logIndex = worker.taskServices().groupCommit().getNextIndex();
+    long logIndex = worker.resources().groupCommit().getNextIndex();
     List<TaskEpoch> waitingTasks =
         recoveries.values().stream()
             .filter(TaskRecovery::isWaitingUnlogged)

@@ -6,18 +6,20 @@ import dev.ebb.cluster.control.ControlPlane;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.Network;
 import dev.ebb.state.engine.StateEngine;
-import dev.ebb.worker.context.TaskServices;
+import dev.ebb.worker.context.PipelineContext;
+import dev.ebb.worker.context.WorkerResources;
 
 /** What acquiring a task or giving one up needs, beyond what running it needs. */
 public record WorkerServices(
-    TaskServices taskServices,
+    WorkerResources resources,
+    PipelineContext pipeline,
     Network network,
     ControlPlane control,
     BackgroundScheduler background,
     StateEngine stateEngine,
     CheckpointStore checkpointStore) {
   public EventLoop loop() {
-    return taskServices.loop();
+    return resources.loop();
   }
 
   public Incarnation getIncarnation() {

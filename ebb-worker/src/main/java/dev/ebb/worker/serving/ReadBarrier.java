@@ -4,6 +4,7 @@ import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.state.StateUnavailableException;
 import dev.ebb.worker.commit.GroupCommit;
+import dev.ebb.worker.execution.TaskLog;
 import dev.ebb.worker.task.Task;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -81,7 +82,7 @@ public final class ReadBarrier implements AutoCloseable {
    * are durable. It repeats a {@code read} that returns null.
    */
   <T> void readState(Task task, Supplier<@Nullable T> read, Consumer<Optional<T>> callback) {
-    new StateRead<>(task, task.getLoggedEndBlockNumber(), read, callback).poll();
+    new StateRead<>(task, task.getLog().getLoggedEndBlockNumber(), read, callback).poll();
   }
 
   /**
@@ -90,12 +91,12 @@ public final class ReadBarrier implements AutoCloseable {
    */
   <T> void readAcknowledgedState(
       Task task, Supplier<@Nullable T> read, Consumer<Optional<T>> callback) {
-    new StateRead<>(task, task.getReleasedEndBlockNumber(), read, callback).poll();
+    new StateRead<>(task, task.getLog().getReleasedEndBlockNumber(), read, callback).poll();
   }
 
   private void commitReads() {
     readsInFlight = List.copyOf(queuedReads);
-    List<Task> tasks = List.copyOf(tasksToCommit);
+    List<TaskLog> tasks = tasksToCommit.stream().map(Task::getLog).toList();
     queuedReads.clear();
     tasksToCommit.clear();
     isCommitting = !readsInFlight.isEmpty() && !isClosed;
@@ -130,7 +131,7 @@ public final class ReadBarrier implements AutoCloseable {
     void poll() {
       T result = tryRead();
       if (result != null) {
-        if (task.mayHaveUnloggedState()) {
+        if (task.getLog().mayHaveUnloggedState()) {
           tasksToCommit.add(task);
         }
         confirmRead(task, result, callback);
@@ -143,7 +144,7 @@ public final class ReadBarrier implements AutoCloseable {
 
     private @Nullable T tryRead() {
       try {
-        return task.isRunning() && !task.hasUnprocessedBlockBefore(endBlockNumber)
+        return task.isRunning() && !task.getLog().hasUnprocessedBlockBefore(endBlockNumber)
             ? read.get()
             : null;
       } catch (StateUnavailableException _) {

@@ -183,7 +183,7 @@ final class RetentionEnforcer implements AutoCloseable {
   private @Nullable OutputPartition findOutput(TopicSettings settings, int partition) {
     Task task = tasks.apply(getPartitions(settings).get(partition));
     return task != null && task.isRunning() && task.getStore().isWritable()
-        ? task.findOutputPartition(settings.topic())
+        ? task.getOutputs().findPartition(settings.topic())
         : null;
   }
 

@@ -115,7 +115,7 @@ public final class WorkerTopicService extends RoutingTopicService implements Aut
     Task task = findServingTask(topic, partition);
     return task == null
         || Discontinuity.hasSkipped(
-            task.getOutputPartition(Pipeline.DEAD_LETTER_TOPIC).getEndOffset());
+            task.getOutputs().getPartition(Pipeline.DEAD_LETTER_TOPIC).getEndOffset());
   }
 
   @Override
@@ -150,10 +150,10 @@ public final class WorkerTopicService extends RoutingTopicService implements Aut
       return;
     }
     if (topic.isInput()) {
-      task.upgradeIfInputIsMissing();
+      task.getInput().upgradeIfInputIsMissing();
     }
     tracer.onBatchOffered(task.getId(), batch.sessionId());
-    task.offerBatch(batch, forwarder, callback);
+    task.admitInput(batch, forwarder, callback);
   }
 
   @Override
@@ -236,7 +236,7 @@ public final class WorkerTopicService extends RoutingTopicService implements Aut
   public Cancellable watchPartition(TopicDescriptor topic, int partition, Runnable callback) {
     Task task = findServingTask(topic, partition);
     if (task != null) {
-      return task.getOutputPartition(topic.name()).watch(callback);
+      return task.getOutputs().getPartition(topic.name()).watch(callback);
     }
     return loop.schedule(Duration.ZERO, callback);
   }
@@ -291,7 +291,7 @@ public final class WorkerTopicService extends RoutingTopicService implements Aut
     }
     FetchResult result;
     try {
-      result = read.apply(task.getOutputPartition(topic.name()));
+      result = read.apply(task.getOutputs().getPartition(topic.name()));
     } catch (StateUnavailableException e) {
       if (loop.getNanoTime() - deadlineNanos > 0) {
         callback.accept(new FetchResult.NotLeader());

@@ -9,7 +9,8 @@ import dev.ebb.runtime.graph.StageGraph;
 import dev.ebb.runtime.graph.Topology;
 import dev.ebb.runtime.operator.TracedTimers;
 import dev.ebb.state.TaskStore;
-import dev.ebb.worker.context.TaskServices;
+import dev.ebb.worker.context.PipelineContext;
+import dev.ebb.worker.context.WorkerResources;
 import dev.ebb.worker.execution.BlockSample;
 import dev.ebb.worker.format.Block;
 import dev.ebb.worker.task.Task;
@@ -46,7 +47,8 @@ public final class KeyComparison {
 
   private record Job(Task task, KeyTracer current, KeyTracer next, TracedTimers timers) {}
 
-  private final TaskServices services;
+  private final WorkerResources resources;
+  private final PipelineContext pipeline;
   private final Supplier<List<Task>> tasks;
   private final LoadedPipeline candidate;
   private final BooleanSupplier isCancelled;
@@ -57,17 +59,19 @@ public final class KeyComparison {
   private final CompletableFuture<Optional<Mismatch>> result = new CompletableFuture<>();
 
   private KeyComparison(
-      TaskServices services,
+      WorkerResources resources,
+      PipelineContext pipeline,
       Supplier<List<Task>> tasks,
       LoadedPipeline candidate,
       Duration longestCall,
       BooleanSupplier isCancelled) {
     currentVersionTimeout = Speculation.TIMEOUT.plus(longestCall.multipliedBy(SLOW_CALL_FACTOR));
-    this.services = services;
+    this.resources = resources;
+    this.pipeline = pipeline;
     this.tasks = tasks;
     this.candidate = candidate;
     this.isCancelled = isCancelled;
-    deadlineNanos = services.loop().getNanoTime() + DURATION_NANOS;
+    deadlineNanos = resources.loop().getNanoTime() + DURATION_NANOS;
   }
 
   /**
@@ -77,18 +81,20 @@ public final class KeyComparison {
    * @param longestCall of the real ones on this worker, which tells a loop from a slow call
    */
   public static CompletableFuture<Optional<Mismatch>> findMismatch(
-      TaskServices services,
+      WorkerResources resources,
+      PipelineContext pipeline,
       Supplier<List<Task>> tasks,
       LoadedPipeline candidate,
       Duration longestCall,
       BooleanSupplier isCancelled) {
-    var comparison = new KeyComparison(services, tasks, candidate, longestCall, isCancelled);
+    var comparison =
+        new KeyComparison(resources, pipeline, tasks, candidate, longestCall, isCancelled);
     comparison.runTimeSlice();
     return comparison.result;
   }
 
   private void runTimeSlice() {
-    EventLoop loop = services.loop();
+    EventLoop loop = resources.loop();
     long startNanos = loop.getNanoTime();
     if (isCancelled.getAsBoolean() || startNanos - deadlineNanos >= 0) {
       result.complete(Optional.empty());
@@ -113,21 +119,22 @@ public final class KeyComparison {
   }
 
   private void addJob(Task task) {
-    BlockSample sample = task.getSample();
-    PipelineVersions versions = services.versions();
-    Topology current = versions.findTopology(versions.getLayout().version(), task.getCoreIndex());
+    BlockSample sample = task.getExecutor().getSample();
+    PipelineVersions versions = pipeline.versions();
+    Topology current =
+        versions.findTopology(versions.getLayout().version(), task.getTurns().getCoreIndex());
     if (sample == null || current == null || !isReadable(task) || isUnrepeatable(task, current)) {
       return;
     }
     Block block = sample.block();
     if (!Objects.equals(sampledBlockNumbers.put(task.getId(), block.number()), block.number())) {
-      Topology next = candidate.topologies().get(task.getCoreIndex());
+      Topology next = candidate.topologies().get(task.getTurns().getCoreIndex());
       var timers = new TracedTimers();
       jobs.add(
           new Job(
               task,
-              new KeyTracer(task, block, current, services, timers),
-              new KeyTracer(task, block, next, services, timers),
+              new KeyTracer(task, block, current, resources, pipeline, timers),
+              new KeyTracer(task, block, next, resources, pipeline, timers),
               timers));
     }
   }
@@ -135,7 +142,7 @@ public final class KeyComparison {
   /** A chain that selects no keys is not worth a failover, if its version has hung before. */
   private boolean isUnrepeatable(Task task, Topology current) {
     StageGraph graph = current.graph();
-    return services.versions().isUnrepeatable(task.getId().chain())
+    return pipeline.versions().isUnrepeatable(task.getId().chain())
         || (!graph.mayReadAhead()
             && current.getChain(task.getId()).stages().stream().noneMatch(graph::feedsKeySelector));
   }
@@ -151,7 +158,7 @@ public final class KeyComparison {
       currentKeys =
           TrialRun.callOnStore(store, () -> job.current.traceRecord(currentVersionTimeout));
     } catch (Speculation.AbandonedError e) {
-      services.versions().addUnrepeatableChain(job.task.getId().chain());
+      pipeline.versions().addUnrepeatableChain(job.task.getId().chain());
       throw e;
     } catch (Throwable e) {
       if (TrialRun.hasCorruptedWorker(e)) {
@@ -170,7 +177,7 @@ public final class KeyComparison {
   /** A version may filter out more records or emit more, but not replace one key by another. */
   private void compareKeys(int linkIndex, Set<String> currentKeys, Set<String> nextKeys) {
     if (!currentKeys.containsAll(nextKeys) && !nextKeys.containsAll(currentKeys)) {
-      String linkName = services.versions().getLayout().links().get(linkIndex).name();
+      String linkName = pipeline.versions().getLayout().links().get(linkIndex).name();
       result.complete(Optional.of(new Mismatch(linkName, currentKeys, nextKeys)));
     }
   }

@@ -6,7 +6,8 @@ import dev.ebb.runtime.graph.Topology;
 import dev.ebb.runtime.keyed.TaskState;
 import dev.ebb.runtime.operator.ChainExecutor;
 import dev.ebb.runtime.operator.TracedTimers;
-import dev.ebb.worker.context.TaskServices;
+import dev.ebb.worker.context.PipelineContext;
+import dev.ebb.worker.context.WorkerResources;
 import dev.ebb.worker.format.Block;
 import dev.ebb.worker.input.BlockReader;
 import dev.ebb.worker.task.Task;
@@ -27,13 +28,19 @@ final class KeyTracer {
   private final BlockReader reader;
   private Map<Integer, Set<String>> keysByLink = new TreeMap<>();
 
-  KeyTracer(Task task, Block block, Topology topology, TaskServices services, TracedTimers timers) {
+  KeyTracer(
+      Task task,
+      Block block,
+      Topology topology,
+      WorkerResources resources,
+      PipelineContext pipeline,
+      TracedTimers timers) {
     this.topology = topology;
-    reader = new BlockReader(block, services.batchDecoder());
+    reader = new BlockReader(block, resources.batchDecoder());
     TaskState state = task.createStateView();
     state.enableStackProbe();
     executor = ChainExecutor.createSpeculative(task.getId(), topology, state);
-    executor.setExternalValues(services.externalValues());
+    executor.setExternalValues(pipeline.externalValues());
     executor.observeKeys(this::addKey);
     executor.traceTimers(timers);
     executor.beginBlock(block.number(), block.timeMs());

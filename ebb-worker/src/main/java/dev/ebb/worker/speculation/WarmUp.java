@@ -10,7 +10,8 @@ import dev.ebb.runtime.graph.Topology;
 import dev.ebb.runtime.keyed.TaskState;
 import dev.ebb.runtime.operator.CallGuard;
 import dev.ebb.state.TaskStore;
-import dev.ebb.worker.context.TaskServices;
+import dev.ebb.worker.context.PipelineContext;
+import dev.ebb.worker.context.WorkerResources;
 import dev.ebb.worker.execution.BlockSample;
 import dev.ebb.worker.execution.Lookahead;
 import dev.ebb.worker.format.Block;
@@ -54,15 +55,17 @@ public final class WarmUp {
       Block block,
       BooleanSupplier isCancelled) {}
 
-  private final TaskServices services;
+  private final WorkerResources resources;
+  private final PipelineContext pipeline;
   private final Executor sliceExecutor;
   private final Map<Code, Long> recordCounts = new HashMap<>();
   private final ArrayDeque<Job> jobs = new ArrayDeque<>();
   private final CompletableFuture<Void> completion = new CompletableFuture<>();
 
-  private WarmUp(TaskServices services, Executor sliceExecutor) {
+  private WarmUp(WorkerResources resources, PipelineContext pipeline, Executor sliceExecutor) {
     this.sliceExecutor = sliceExecutor;
-    this.services = services;
+    this.resources = resources;
+    this.pipeline = pipeline;
   }
 
   /**
@@ -70,15 +73,16 @@ public final class WarmUp {
    * whatever that throws, which would otherwise stop the tasks.
    */
   public static CompletableFuture<Void> runCandidate(
-      TaskServices services,
+      WorkerResources resources,
+      PipelineContext pipeline,
       List<Task> tasks,
       LoadedPipeline candidate,
       BooleanSupplier isCancelled) {
-    var warmUp = new WarmUp(services, Runnable::run);
+    var warmUp = new WarmUp(resources, pipeline, Runnable::run);
     for (Task task : tasks) {
-      BlockSample sample = task.getSample();
+      BlockSample sample = task.getExecutor().getSample();
       if (sample != null && task.isRunning()) {
-        int coreIndex = task.getCoreIndex();
+        int coreIndex = task.getTurns().getCoreIndex();
         warmUp.addJob(
             task.getId(),
             coreIndex,
@@ -96,15 +100,16 @@ public final class WarmUp {
    * as steps of {@code job}.
    */
   public static CompletableFuture<Void> runStandby(
-      TaskServices services,
+      WorkerResources resources,
+      PipelineContext pipeline,
       BackgroundJob job,
       TaskId task,
       TaskStore store,
       BlockSample sample,
       BooleanSupplier isCancelled) {
-    var warmUp = new WarmUp(services, slice -> job.submitStep(SLICE_COST_NANOS, slice));
-    for (int coreIndex = 0; coreIndex < services.versions().getCoreCount(); coreIndex++) {
-      Topology topology = services.versions().findTopology(sample.version(), coreIndex);
+    var warmUp = new WarmUp(resources, pipeline, slice -> job.submitStep(SLICE_COST_NANOS, slice));
+    for (int coreIndex = 0; coreIndex < pipeline.versions().getCoreCount(); coreIndex++) {
+      Topology topology = pipeline.versions().findTopology(sample.version(), coreIndex);
       if (topology != null && topology.graph().mayReadAhead()) {
         warmUp.addJob(task, coreIndex, topology, store, sample, isCancelled);
       }
@@ -125,7 +130,8 @@ public final class WarmUp {
       BooleanSupplier isCancelled) {
     var state = new TaskState(store, sample.tableNames(), sample.stateSchemas());
     state.enableStackProbe();
-    var lookahead = new Lookahead(task, services, topology, state, new CallGuard(Runnable::run));
+    var lookahead =
+        new Lookahead(task, resources, pipeline, topology, state, new CallGuard(Runnable::run));
     jobs.add(
         new Job(
             new Code(task.chain(), coreIndex),
@@ -140,7 +146,7 @@ public final class WarmUp {
   }
 
   private void scheduleTimeSlice(Duration delay) {
-    services.loop().schedule(delay, () -> sliceExecutor.execute(this::runTimeSlice));
+    resources.loop().schedule(delay, () -> sliceExecutor.execute(this::runTimeSlice));
   }
 
   private void runTimeSlice() {
@@ -151,7 +157,7 @@ public final class WarmUp {
       return;
     }
     jobs.add(job);
-    EventLoop loop = services.loop();
+    EventLoop loop = resources.loop();
     long startNanos = loop.getNanoTime();
     BooleanSupplier shouldYield = () -> loop.getNanoTime() - startNanos >= TIME_SLICE_NANOS;
     if (!job.lookahead.hasWork()) {

@@ -6,7 +6,8 @@ import dev.ebb.cluster.background.BackgroundScheduler.Priority;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.runtime.operator.UserCode;
 import dev.ebb.state.TaskStore;
-import dev.ebb.worker.context.TaskServices;
+import dev.ebb.worker.context.PipelineContext;
+import dev.ebb.worker.context.WorkerResources;
 import dev.ebb.worker.execution.BlockSample;
 import dev.ebb.worker.ownership.TaskTable;
 import dev.ebb.worker.ownership.WorkerServices;
@@ -34,7 +35,8 @@ final class ChainWarmUps {
   /** A task with smaller blocks has so little load that interpreted code suffices. */
   private static final int MIN_SAMPLE_RECORDS = 100;
 
-  private final TaskServices services;
+  private final WorkerResources resources;
+  private final PipelineContext pipeline;
   private final BackgroundJob job;
   private final TaskTable table;
   private final WarmUpController jvmWarmUp;
@@ -48,21 +50,22 @@ final class ChainWarmUps {
       WorkerServices worker, TaskTable table, WarmUpController jvmWarmUp, Runnable onCorrupted) {
     this.jvmWarmUp = jvmWarmUp;
     this.onCorrupted = onCorrupted;
-    services = worker.taskServices();
+    resources = worker.resources();
+    pipeline = worker.pipeline();
     job = worker.background().createJob(Priority.WARM_UP);
     this.table = table;
-    nextRequestNanos = services.loop().getNanoTime();
+    nextRequestNanos = resources.loop().getNanoTime();
   }
 
   /** Returns the sample with which the owner of {@code task} answers a request, or null. */
   static @Nullable BlockSample findSample(Task task) {
-    BlockSample sample = task.getSample();
+    BlockSample sample = task.getExecutor().getSample();
     return sample != null && sample.block().countRecords() >= MIN_SAMPLE_RECORDS ? sample : null;
   }
 
   /** Returns whether the caller should now ask for a sample of {@code chain}. */
   boolean tryRequestSample(int chain) {
-    long nowNanos = services.loop().getNanoTime();
+    long nowNanos = resources.loop().getNanoTime();
     // The warm-up of a new JVM runs the same instances of the pipeline on other threads.
     if (isRunning || jvmWarmUp.isRunning() || nowNanos - nextRequestNanos < 0 || isWarm(chain)) {
       return false;
@@ -72,7 +75,7 @@ final class ChainWarmUps {
       return false;
     }
     // Chains without a sample must not always take the turn of the others.
-    nextRequestNanos = nowNanos + services.loop().getRandom().nextLong(REQUEST_INTERVAL_NANOS);
+    nextRequestNanos = nowNanos + resources.loop().getRandom().nextLong(REQUEST_INTERVAL_NANOS);
     return true;
   }
 
@@ -83,7 +86,7 @@ final class ChainWarmUps {
     }
     isRunning = true;
     warmVersionsByChain.put(task.chain(), sample.version());
-    EventLoop loop = services.loop();
+    EventLoop loop = resources.loop();
     long deadlineNanos = loop.getNanoTime() + TIMEOUT_NANOS;
     BooleanSupplier isCancelled =
         () ->
@@ -91,13 +94,13 @@ final class ChainWarmUps {
                 || !store.isWritable()
                 || loop.getNanoTime() - deadlineNanos >= 0;
     var _ =
-        WarmUp.runStandby(services, job, task, store, sample, isCancelled)
+        WarmUp.runStandby(resources, pipeline, job, task, store, sample, isCancelled)
             .whenComplete((_, failure) -> finishWarmUp(task, failure));
   }
 
   private void finishWarmUp(TaskId task, @Nullable Throwable failure) {
     isRunning = false;
-    nextRequestNanos = services.loop().getNanoTime();
+    nextRequestNanos = resources.loop().getNanoTime();
     if (failure != null) {
       LOG.warn("Cannot warm up the standby of {}", task, UserCode.copyFailure(failure));
       if (TrialRun.hasCorruptedWorker(failure)) {
@@ -105,7 +108,7 @@ final class ChainWarmUps {
         return;
       }
     }
-    if (services.versions().discardAbandonedCode() && !table.isEmpty()) {
+    if (pipeline.versions().discardAbandonedCode() && !table.isEmpty()) {
       onCorrupted.run(); // The tasks of other chains share the classes of the abandoned call.
     }
   }
@@ -115,6 +118,6 @@ final class ChainWarmUps {
   }
 
   private int getVersion() {
-    return services.versions().getLayout().version();
+    return pipeline.versions().getLayout().version();
   }
 }

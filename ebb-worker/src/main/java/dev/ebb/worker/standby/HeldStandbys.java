@@ -94,7 +94,7 @@ final class HeldStandbys implements Receiver<StandbyMessage>, Standby.Holder {
       if (message instanceof StandbyMessage.Open open) {
         openStandby(connection, open);
       } else if (message instanceof StandbyMessage.ExternalValue external) {
-        worker.taskServices().externalValues().addKnownValue(external.value());
+        worker.pipeline().externalValues().addKnownValue(external.value());
       }
       return;
     }
@@ -174,7 +174,7 @@ final class HeldStandbys implements Receiver<StandbyMessage>, Standby.Holder {
     TaskId task = open.source().task();
     Standby previous = standbys.get(task);
     if (!open.target().equals(worker.getIncarnation())
-        || !worker.taskServices().versions().getLayout().hasTask(task)
+        || !worker.pipeline().versions().getLayout().hasTask(task)
         || (previous != null && previous.getSource().epoch() > open.source().epoch())
         || !(open.isResumed()
             ? services.demotions().hasStore(open.source())

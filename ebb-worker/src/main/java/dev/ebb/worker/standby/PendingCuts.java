@@ -2,7 +2,7 @@ package dev.ebb.worker.standby;
 
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.worker.commit.GroupCommit;
-import dev.ebb.worker.context.TaskServices;
+import dev.ebb.worker.context.WorkerResources;
 import dev.ebb.worker.ownership.Cut;
 import dev.ebb.worker.task.Task;
 import java.time.Duration;
@@ -34,11 +34,11 @@ final class PendingCuts {
   private boolean isCommitting;
 
   /** {@code onDurable} runs after each commit that this has asked for. */
-  PendingCuts(Task task, TaskServices services, Runnable onDurable) {
+  PendingCuts(Task task, WorkerResources resources, Runnable onDurable) {
     this.task = task;
     this.onDurable = onDurable;
-    loop = services.loop();
-    groupCommit = services.groupCommit();
+    loop = resources.loop();
+    groupCommit = resources.groupCommit();
   }
 
   /** Keeps only the oldest and the newest cut, since a confirmation covers all earlier ones. */
@@ -74,7 +74,7 @@ final class PendingCuts {
     isCommitting = true;
     long number = entries.getLast().number;
     groupCommit.commitTasks(
-        List.of(task),
+        List.of(task.getLog()),
         () -> {
           isCommitting = false;
           markDurable(number);
@@ -111,6 +111,6 @@ final class PendingCuts {
 
   private boolean isDurable(Entry entry) {
     return entry.number <= durableNumber
-        || entry.cut.snapshot().nextBlockNumber() <= task.getReleasedEndBlockNumber();
+        || entry.cut.snapshot().nextBlockNumber() <= task.getLog().getReleasedEndBlockNumber();
   }
 }

@@ -294,7 +294,7 @@ final class Standby implements StandbyState.Listener {
     if (isClosed || !isOffered) {
       return;
     }
-    GroupCommit groupCommit = worker.taskServices().groupCommit();
+    GroupCommit groupCommit = worker.resources().groupCommit();
     if (isReady()
         && !isAwaitingWorkingSet()
         && !state.getStore().isLoadingIndexes()
@@ -316,7 +316,7 @@ final class Standby implements StandbyState.Listener {
 
   private void deferSlowCalls() {
     deferral.cancel();
-    deferral = worker.taskServices().scheduler().getHandovers().addHandover(MAX_DEFERRAL);
+    deferral = worker.resources().scheduler().getHandovers().addHandover(MAX_DEFERRAL);
   }
 
   private void claimTask(StandbyMessage.Handover received) {
@@ -336,7 +336,7 @@ final class Standby implements StandbyState.Listener {
             received.epoch(),
             worker.getIncarnation(),
             received.logEndIndex(),
-            worker.taskServices().groupCommit().getNextIndex()),
+            worker.resources().groupCommit().getNextIndex()),
         () -> close("the transfer was rejected"));
   }
 }

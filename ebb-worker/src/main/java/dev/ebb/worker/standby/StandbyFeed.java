@@ -95,8 +95,8 @@ public final class StandbyFeed implements OwnedTask.CheckpointObserver {
     this.link = link;
     this.onClosed = onClosed;
     task = owned.getTask();
-    reportedExecutionNanos = task.getTotalExecutionNanos();
-    cuts = new PendingCuts(task, services.worker().taskServices(), this::advance);
+    reportedExecutionNanos = task.getTurns().getTotalExecutionNanos();
+    cuts = new PendingCuts(task, services.worker().resources(), this::advance);
     stream = link.addFeed(this);
   }
 
@@ -168,7 +168,7 @@ public final class StandbyFeed implements OwnedTask.CheckpointObserver {
 
   /** Returns the execution time of the blocks that have ended since the last cut. */
   public long getReplayNanos() {
-    return task.getFinishedExecutionNanos() - cutExecutionNanos;
+    return task.getTurns().getFinishedExecutionNanos() - cutExecutionNanos;
   }
 
   public long getSentBytes() {
@@ -200,7 +200,7 @@ public final class StandbyFeed implements OwnedTask.CheckpointObserver {
             owned.getEpoch(),
             logEndIndex,
             isDemoting ? getSender().getLastCutNumber() : 0,
-            task.getTransientState());
+            task.getInput().getTransientState());
     advance();
   }
 
@@ -235,21 +235,22 @@ public final class StandbyFeed implements OwnedTask.CheckpointObserver {
   /** Returns the task's execution time since the last call. */
   long takeExecutionNanos() {
     long previousNanos = reportedExecutionNanos;
-    reportedExecutionNanos = task.getTotalExecutionNanos();
+    reportedExecutionNanos = task.getTurns().getTotalExecutionNanos();
     return reportedExecutionNanos - previousNanos;
   }
 
   void start() {
-    task.runBetweenBlocks(
-        () -> {
-          if (isActive()) {
-            task.getStore()
-                .openChangeFeed()
-                .ifPresentOrElse(
-                    changes -> openStream(changes, /* isResumed= */ false),
-                    () -> close("the state disk is full"));
-          }
-        });
+    task.getTurns()
+        .runBetweenBlocks(
+            () -> {
+              if (isActive()) {
+                task.getStore()
+                    .openChangeFeed()
+                    .ifPresentOrElse(
+                        changes -> openStream(changes, /* isResumed= */ false),
+                        () -> close("the state disk is full"));
+              }
+            });
   }
 
   boolean isFeeding(OwnedTask source, Incarnation holder) {
@@ -360,22 +361,23 @@ public final class StandbyFeed implements OwnedTask.CheckpointObserver {
   private void requestCut() {
     if (!isCutRequested) {
       isCutRequested = true;
-      task.runAfterNextBlock(
-          () -> {
-            isCutRequested = false;
-            if (isActive() && task.isRunning() && hasChanges()) {
-              addCut(task.takeSnapshot(), /* isCapture= */ false);
-            }
-          });
+      task.getTurns()
+          .runAfterNextBlock(
+              () -> {
+                isCutRequested = false;
+                if (isActive() && task.isRunning() && hasChanges()) {
+                  addCut(task.takeSnapshot(), /* isCapture= */ false);
+                }
+              });
     }
   }
 
   private boolean allowsPeriodicCuts() {
-    return task.getQueuedBytes() <= MAX_PERIODIC_QUEUED_BYTES;
+    return task.getReporter().getQueuedBytes() <= MAX_PERIODIC_QUEUED_BYTES;
   }
 
   private boolean hasChanges() {
-    return task.getNextBlockNumber() != cutBlockNumber
+    return task.getLog().getNextBlockNumber() != cutBlockNumber
         || owned.getEpoch() != cutEpoch
         || getSender().getBacklogBytes() > 0;
   }
@@ -383,10 +385,10 @@ public final class StandbyFeed implements OwnedTask.CheckpointObserver {
   private long addCut(TaskSnapshot snapshot, boolean isCapture) {
     long number = getSender().cutDelta(isCapture);
     cutBlockNumber = snapshot.getFirstUnprocessedBlockNumber();
-    cutExecutionNanos = task.getFinishedExecutionNanos();
+    cutExecutionNanos = task.getTurns().getFinishedExecutionNanos();
     cutEpoch = owned.getEpoch();
     link.markBusy(this);
-    cuts.addCut(number, Cut.of(owned, snapshot, services.worker().taskServices().groupCommit()));
+    cuts.addCut(number, Cut.of(owned, snapshot, services.worker().resources().groupCommit()));
     return number;
   }
 
@@ -432,7 +434,10 @@ public final class StandbyFeed implements OwnedTask.CheckpointObserver {
     if (entry == null) {
       return;
     }
-    Cut cut = entry.cut().withSnapshot(task.removeAcknowledgedSlices(entry.cut().snapshot()));
+    Cut cut =
+        entry
+            .cut()
+            .withSnapshot(task.getOutputs().removeAcknowledgedSlices(entry.cut().snapshot()));
     long sizeBytes = estimateBytes(cut.snapshot());
     if (sizeBytes > MAX_SNAPSHOT_BYTES) {
       close("its queues and buffers hold " + sizeBytes + " bytes, over " + MAX_SNAPSHOT_BYTES);

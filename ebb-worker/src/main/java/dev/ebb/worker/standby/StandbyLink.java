@@ -48,8 +48,8 @@ final class StandbyLink implements Receiver<StandbyMessage> {
 
   StandbyLink(WorkerServices worker, Member holder) {
     this.holder = holder.getIncarnation();
-    cutGate = worker.taskServices().scheduler().createCatchUpGate();
-    knownValues = worker.taskServices().externalValues().getKnownValues();
+    cutGate = worker.resources().scheduler().createCatchUpGate();
+    knownValues = worker.pipeline().externalValues().getKnownValues();
     EventLoop loop = worker.loop();
     cutNanos = loop.getNanoTime() - loop.getRandom().nextLong(MAX_CUT_INTERVAL_NANOS);
     connection =

@@ -35,7 +35,7 @@ public final class Standbys implements AutoCloseable {
     var services =
         new FeedServices(
             worker,
-            new DeltaBudget(worker.taskServices().versions().getCoreCount(), loop.getNanoTime()),
+            new DeltaBudget(worker.pipeline().versions().getCoreCount(), loop.getNanoTime()),
             new Demotions(worker),
             compressor,
             this::isSaturated);

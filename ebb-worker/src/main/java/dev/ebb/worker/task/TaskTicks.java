@@ -1,6 +1,7 @@
 package dev.ebb.worker.task;
 
-import dev.ebb.worker.context.TaskServices;
+import dev.ebb.worker.context.TaskSleep;
+import dev.ebb.worker.context.WorkerResources;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,24 +14,31 @@ public final class TaskTicks {
   /** A longer step of the clock is a pause or a jump, which holds producers back. */
   private static final long MAX_STEP_MS = 400;
 
-  private final TaskServices services;
+  private final WorkerResources worker;
   private final List<Task> tasks = new ArrayList<>();
+
+  /** Those of {@link #tasks}, at the same indexes. */
+  private final List<TaskSleep> sleeps = new ArrayList<>();
+
   private long lastTickMs;
 
-  public TaskTicks(TaskServices services) {
-    this.services = services;
+  public TaskTicks(WorkerResources worker) {
+    this.worker = worker;
   }
 
   /** Includes {@code task} until it is closed. */
   public void addTask(Task task) {
     tasks.add(task);
+    sleeps.add(task.getSleep());
   }
 
-  /** See {@link Task#getQueueDelayMs}. */
+  /** See {@link TaskReporter#getQueueDelayMs}. */
   public Duration findQueueDelay(long nowMs) {
     long delayMs = 0;
-    for (Task task : tasks) {
-      delayMs = Math.max(delayMs, task.getQueueDelayMs(nowMs));
+    for (int index = 0; index < tasks.size(); index++) {
+      if (!sleeps.get(index).isAsleep()) {
+        delayMs = Math.max(delayMs, tasks.get(index).getReporter().getQueueDelayMs(nowMs));
+      }
     }
     return Duration.ofMillis(delayMs);
   }
@@ -38,22 +46,27 @@ public final class TaskTicks {
   public void tick(long nowMs) {
     boolean isDisrupted =
         nowMs > lastTickMs + MAX_STEP_MS
-            || services.isIsolated().getAsBoolean()
-            || !services.groupCommit().hasCapacity();
+            || worker.clients().isIsolated()
+            || !worker.groupCommit().hasCapacity();
     boolean hasClockJumpedBack = nowMs < lastTickMs;
     lastTickMs = nowMs;
     boolean hasClosedTask = false;
-    for (Task task : tasks) {
-      if (hasClockJumpedBack || !task.trySkipTick(nowMs, isDisrupted)) {
-        if (task.isClosed()) {
+    for (int index = 0; index < tasks.size(); index++) {
+      Task task = tasks.get(index);
+      if (hasClockJumpedBack
+          || (isDisrupted && task.getExecutor().tracksProducers())
+          || !sleeps.get(index).trySkipTick(nowMs)) {
+        if (task.getLifecycle().isClosed()) {
           hasClosedTask = true;
         } else {
-          task.tick(nowMs);
+          task.getInput().tick(nowMs);
         }
       }
     }
     if (hasClosedTask) {
-      tasks.removeIf(Task::isClosed);
+      tasks.removeIf(task -> task.getLifecycle().isClosed());
+      sleeps.clear();
+      tasks.forEach(task -> sleeps.add(task.getSleep()));
     }
   }
 }

@@ -18,7 +18,7 @@ record SampleServer(TaskTable table) implements Receiver<SampleMessage> {
   @Override
   public void onMessage(Connection<SampleMessage> connection, SampleMessage message) {
     Task task = message instanceof SampleMessage.Request(TaskId id) ? table.getTask(id) : null;
-    BlockSample sample = task == null ? null : task.getSample();
+    BlockSample sample = task == null ? null : task.getExecutor().getSample();
     if (sample == null) {
       connection.close();
       return;

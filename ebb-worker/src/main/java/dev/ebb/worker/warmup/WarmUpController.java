@@ -170,7 +170,7 @@ public final class WarmUpController implements ControlPlane.Listener, AutoClosea
   }
 
   private void runSample(InputSample sample) {
-    PipelineVersions versions = worker.taskServices().versions();
+    PipelineVersions versions = worker.pipeline().versions();
     List<Topology> topologies =
         IntStream.range(0, versions.getCoreCount())
             .mapToObj(coreIndex -> versions.findTopology(versions.getLayout().version(), coreIndex))

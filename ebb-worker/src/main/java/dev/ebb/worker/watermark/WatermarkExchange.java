@@ -71,7 +71,7 @@ public final class WatermarkExchange implements AutoCloseable {
     List<Task> ownTasks = allTasks.get();
     tasks =
         ownTasks.stream()
-            .filter(task -> task.isRunning() && task.getWatermarks().isUsed())
+            .filter(task -> task.isRunning() && task.getExecutor().hasWatermarks())
             .toList();
     if (tasks.isEmpty()) {
       intervalMs = computeIntervalMs(ownTasks.size());
@@ -133,7 +133,7 @@ public final class WatermarkExchange implements AutoCloseable {
     }
     var report =
         PublishedWatermarks.mergeAll(
-            tasks.stream().map(task -> task.getWatermarks().publishWatermarks()).toList());
+            tasks.stream().map(task -> task.getOutputs().publishWatermarks()).toList());
     client.sendReport(
         new WatermarkMessage.Report(
             control.getSelf().getIncarnation(), tasks.stream().map(Task::getId).toList(), report));
@@ -158,7 +158,7 @@ public final class WatermarkExchange implements AutoCloseable {
           intervalMs == MIN_INTERVAL_MS
               ? -1
               : Math.floorMod(HashCommon.mix(id.shard()), intervalMs);
-      task.getWatermarks().offerSummary(valid, intervalMs, phaseMs);
+      task.getInput().getWatermarks().offerSummary(valid, intervalMs, phaseMs);
     }
   }
 

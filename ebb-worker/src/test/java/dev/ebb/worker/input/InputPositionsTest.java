@@ -8,7 +8,6 @@ import dev.ebb.runtime.keyed.TaskStates;
 import dev.ebb.worker.format.Discontinuity;
 import dev.ebb.worker.format.Input;
 import dev.ebb.worker.format.TaskSnapshot;
-import dev.ebb.worker.ingress.StoredProducers;
 import dev.ebb.worker.input.InputPositions.Verdict;
 import org.junit.jupiter.api.Test;
 

@@ -7,7 +7,6 @@ import dev.ebb.runtime.keyed.TaskStates;
 import dev.ebb.worker.format.Input;
 import dev.ebb.worker.format.ProducerPosition;
 import dev.ebb.worker.format.TaskSnapshot;
-import dev.ebb.worker.ingress.StoredProducers;
 import dev.ebb.worker.topic.ProduceResult.LastRequest;
 import dev.ebb.worker.topic.ProducerBatch;
 import java.util.HashMap;

@@ -10,7 +10,6 @@ import dev.ebb.state.StateUnavailableException;
 import dev.ebb.worker.format.Input;
 import dev.ebb.worker.format.ProducerPosition;
 import dev.ebb.worker.format.TaskSnapshot;
-import dev.ebb.worker.ingress.StoredProducers;
 import dev.ebb.worker.input.ProducerTable.Verdict;
 import dev.ebb.worker.topic.ProduceResult;
 import dev.ebb.worker.topic.ProducerBatch;

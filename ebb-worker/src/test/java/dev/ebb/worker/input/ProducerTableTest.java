@@ -10,7 +10,6 @@ import dev.ebb.api.codec.Decoder;
 import dev.ebb.runtime.keyed.TaskStates;
 import dev.ebb.worker.format.Input;
 import dev.ebb.worker.format.TaskSnapshot;
-import dev.ebb.worker.ingress.StoredProducers;
 import dev.ebb.worker.input.ProducerTable.Verdict;
 import dev.ebb.worker.topic.BatchDecoder;
 import dev.ebb.worker.topic.ProduceResult;

@@ -1,9 +1,8 @@
-package dev.ebb.worker.ingress;
+package dev.ebb.worker.input;
 
 import dev.ebb.state.StateUnavailableException;
 import dev.ebb.state.TaskStore;
 import dev.ebb.worker.format.SpillRange;
-import dev.ebb.worker.input.Inbox;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.Optional;
@@ -65,7 +64,7 @@ public final class InputSpill {
   }
 
   /** Once the halt has ended, a task that is slower than its input causes backpressure as usual. */
-  boolean isFull() {
+  public boolean isFull() {
     long sizeBytes = inbox.getSpillRange().sizeBytes();
     return sizeBytes >= maxBytes
         || (!isHalted() && sizeBytes >= minBytesSinceHalt + MAX_REGROWTH_BYTES)

@@ -1,4 +1,4 @@
-package dev.ebb.worker.ingress;
+package dev.ebb.worker.input;
 
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
@@ -7,9 +7,6 @@ import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.runtime.keyed.TaskState;
 import dev.ebb.worker.format.ProducerPosition;
-import dev.ebb.worker.input.ArchiveEntry;
-import dev.ebb.worker.input.ProducerArchive;
-import dev.ebb.worker.input.ProducerResharder;
 import dev.ebb.worker.topic.RecordFingerprint;
 import org.jspecify.annotations.Nullable;
 

@@ -1,4 +1,4 @@
-package dev.ebb.worker.ingress;
+package dev.ebb.worker.input;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,7 +10,6 @@ import dev.ebb.simulation.Simulation;
 import dev.ebb.state.offline.OfflineTaskStore;
 import dev.ebb.worker.format.Input;
 import dev.ebb.worker.format.TaskSnapshot;
-import dev.ebb.worker.input.Inbox;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
