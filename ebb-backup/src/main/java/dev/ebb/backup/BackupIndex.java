@@ -1,11 +1,9 @@
 package dev.ebb.backup;
 
-import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.io.ObjectFormat;
 import dev.ebb.cluster.io.ObjectStore;
 import dev.ebb.cluster.metadata.ClusterDescription;
-import dev.ebb.cluster.metadata.compat.MetadataDecoders;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.Arrays;
@@ -20,11 +18,13 @@ public record BackupIndex(
     ClusterDescription cluster, List<String> contentHashes, Map<TaskId, String> manifestHashes) {
   static final String NAME = "backup.index";
   private static final ObjectFormat<BackupIndex> FORMAT =
-      new ObjectFormat<>(
-          NAME,
-          2,
-          BackupIndex.class,
-          Map.of(1, MetadataDecoders.createCodec(BackupIndex.class, Revision.V3)::decode));
+      new ObjectFormat<>(NAME, 2, BackupIndex.class);
+
+  /** Returns whether {@code backup} is complete, and only the frozen engine can restore it. */
+  public static boolean needsMigration(ObjectStore backup) throws IOException {
+    return backup.isInitialized()
+        && ObjectFormat.readVersion(backup, NAME).stream().anyMatch(FORMAT::isBelowMinLevel);
+  }
 
   static BackupIndex readIndex(ObjectStore backup) throws IOException {
     try {

@@ -1,13 +1,10 @@
 package dev.ebb.backup;
 
-import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.io.ObjectFormat;
 import dev.ebb.cluster.io.ObjectStore;
 import dev.ebb.cluster.metadata.ClusterSeed;
-import dev.ebb.cluster.metadata.compat.MetadataDecoders;
 import java.io.IOException;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 
 /** The objects by which a restore tells a new cluster what to start from. */
@@ -15,12 +12,12 @@ public record RestoredStore(ObjectStore store) {
   static final String PREFIX = "restore/";
 
   static final String SEED = PREFIX + "seed";
-  static final ObjectFormat<ClusterSeed> FORMAT =
-      new ObjectFormat<>(
-          SEED,
-          2,
-          ClusterSeed.class,
-          Map.of(1, MetadataDecoders.createCodec(ClusterSeed.class, Revision.V3)::decode));
+  static final ObjectFormat<ClusterSeed> FORMAT = new ObjectFormat<>(SEED, 2, ClusterSeed.class);
+
+  /** Returns whether the frozen engine or an earlier release has restored a backup here. */
+  public boolean needsMigration() throws IOException {
+    return ObjectFormat.readVersion(store, SEED).stream().anyMatch(FORMAT::isBelowMinLevel);
+  }
 
   /**
    * Returns the metadata that a restore has left, or nothing if none has written to the store.

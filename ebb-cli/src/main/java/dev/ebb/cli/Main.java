@@ -68,6 +68,7 @@ public final class Main {
           DeadLettersCommand.class,
           PlanCommand.class,
           ScaleCommand.class,
+          MigrateCommand.class,
           FeatureLevelCommand.class,
           DrainCommand.class,
           CoordinatorsCommand.class,
@@ -85,7 +86,7 @@ public final class Main {
     // A restarted node may have a new address. The JVM would keep the old one for 30 s.
     Security.setProperty("networkaddress.cache.ttl", "1");
     Security.setProperty("networkaddress.cache.negative.ttl", "1");
-    FeatureLevel.resetToFirst();
+    FeatureLevel.resetToMin();
     System.exit(runCommand(List.of(arguments)));
   }
 
@@ -138,6 +139,8 @@ public final class Main {
                     : """
                       demo    Run a short day of the fleet pipeline, check it, and print the cost.
                       bench   Generate load, check the outputs, and measure.
+                      frozen-engine
+                              Run a command of release 0.5.0, for data that is not migrated.
                       create-aot-cache
                               Record what a node loads, so that later starts take less time.
                     """);

@@ -294,7 +294,7 @@ public final class Coordinator implements AutoCloseable {
       return;
     }
     if (verifier.mayDeploy() && !isDeploying) {
-      deploy(proposer);
+      deploy(proposer, verifier.findMigratedSnapshot());
     }
     if (!verifier.mayServe()) {
       stopServing();
@@ -320,16 +320,20 @@ public final class Coordinator implements AutoCloseable {
     }
   }
 
-  private void deploy(Proposer termProposer) {
+  private void deploy(Proposer termProposer, Optional<byte[]> migratedSnapshot) {
     isDeploying = true;
+    // A new or migrated cluster has no earlier release to return to.
+    int level = Revision.LATEST.getNumber();
+    FeatureLevel.adopt(level);
+    if (migratedSnapshot.isPresent()) {
+      ClusterState.createImportCommands(migratedSnapshot.get(), environment.migratedConnectors())
+          .forEach(termProposer::propose);
+      return;
+    }
     var clusterId = new UUID(loop.getRandom().nextLong(), loop.getRandom().nextLong());
     loop.whenSucceeded(
         loop.offload(seed::get),
         proposed -> {
-          // A new cluster has no earlier release to return to. Its first entry already has that
-          // level.
-          int level = Revision.LATEST.getNumber();
-          FeatureLevel.adopt(level);
           termProposer.propose(new Command.RaiseFeatureLevel(level));
           proposed.createCommands(clusterId.toString()).forEach(termProposer::propose);
         });

@@ -1,6 +1,7 @@
 package dev.ebb.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.ebb.api.PipelineDefinition;
@@ -41,7 +42,8 @@ public final class EbbProcesses {
 
   private final Path directory;
   private final List<Process> processes = new ArrayList<>();
-  private final List<String> launcherCommand = new ArrayList<>(List.of("env", LAUNCHER.toString()));
+  private final List<String> variables = new ArrayList<>();
+  private List<String> launcher = List.of(LAUNCHER.toString());
   private String bootstrapAddress;
   private String urlOption;
   private int port;
@@ -51,7 +53,7 @@ public final class EbbProcesses {
   }
 
   void setVariable(String name, String value) {
-    launcherCommand.add(1, name + "=" + value);
+    variables.add(name + "=" + value);
   }
 
   void setPorts(int kafkaPort, int httpPort) {
@@ -97,8 +99,35 @@ public final class EbbProcesses {
     stopProcesses();
   }
 
+  /** Builds the frozen engine if needed, and skips the test in a checkout without git history. */
+  static void requireFrozenEngine() throws Exception {
+    Process process =
+        new ProcessBuilder(LAUNCHER.toString(), "frozen-engine", "--print-home")
+            .redirectErrorStream(true)
+            .start();
+    String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+    assumeThat(output).doesNotContain("git fetch --unshallow");
+    assertThat(process.waitFor()).as(output).isZero();
+  }
+
+  /** Selects the command that replaces {@code bin/ebb} from now on. */
+  void setLauncher(String... command) {
+    launcher = List.of(command);
+  }
+
+  /** Selects whether the following commands are those of release 0.5.0. */
+  void setFrozenEngine(boolean isUsed) {
+    launcher =
+        isUsed ? List.of(LAUNCHER.toString(), "frozen-engine") : List.of(LAUNCHER.toString());
+  }
+
+  Process getLastProcess() {
+    return processes.getLast();
+  }
+
   /** Extracts an archive of {@code system-tests/stored-data} into the directory. */
   void extractArchive(Path archive) throws Exception {
+    requireFrozenEngine();
     var tar =
         new ProcessBuilder(
             "tar",
@@ -131,6 +160,17 @@ public final class EbbProcesses {
 
   /** Starts {@code ebb local} on the ports of the previous cluster, which must have stopped. */
   public String replaceCluster(int number, String... pipelineOptions) throws IOException {
+    Path outputFile = launchCluster(number, pipelineOptions);
+    Process process = getLastProcess();
+    await()
+        .atMost(TIMEOUT)
+        .failFast(() -> assertThat(process.isAlive()).as(Files.readString(outputFile)).isTrue())
+        .untilAsserted(() -> assertThat(outputFile).content().contains("ready kafka="));
+    return Files.readString(outputFile);
+  }
+
+  /** Like {@link #replaceCluster}, but returns the file of its output at once. */
+  Path launchCluster(int number, String... pipelineOptions) throws IOException {
     setPorts(port, port + 1);
     var arguments =
         new ArrayList<>(
@@ -142,11 +182,7 @@ public final class EbbProcesses {
                 "--port=" + port,
                 "--http-port=" + (port + 1)));
     Collections.addAll(arguments, pipelineOptions);
-    Path outputFile = startEbb(arguments);
-    await()
-        .atMost(TIMEOUT)
-        .untilAsserted(() -> assertThat(outputFile).content().contains("ready kafka="));
-    return Files.readString(outputFile);
+    return startEbb(arguments);
   }
 
   /** Writes a jar with {@code definition}, which must need no other class of the tests. */
@@ -265,11 +301,23 @@ public final class EbbProcesses {
     return text.toString();
   }
 
+  /** Waits until a node of the cluster with that number has logged {@code text}. */
+  void waitForLog(int startNumber, String text) {
+    await()
+        .atMost(TIMEOUT)
+        .pollInterval(Duration.ofMillis(20))
+        .ignoreExceptionsInstanceOf(IOException.class)
+        .untilAsserted(() -> assertThat(readLogs(startNumber)).contains(text));
+  }
+
   /** Returns the file that receives the command's output. */
   Path startEbb(List<String> arguments) throws IOException {
-    Path outputFile = Files.createTempFile(directory, arguments.getFirst(), ".txt");
+    Path outputFile = Files.createTempFile(directory, "output", ".txt");
     processes.add(
-        new ProcessBuilder(Stream.concat(launcherCommand.stream(), arguments.stream()).toList())
+        new ProcessBuilder(
+                Stream.of(List.of("env"), variables, launcher, arguments)
+                    .flatMap(List::stream)
+                    .toList())
             .directory(directory.toFile())
             .redirectErrorStream(true)
             .redirectOutput(outputFile.toFile())

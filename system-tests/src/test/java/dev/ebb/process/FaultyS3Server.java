@@ -7,8 +7,10 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.regex.Matcher;
@@ -26,6 +28,7 @@ final class FaultyS3Server implements AutoCloseable {
   }
 
   private final Map<String, byte[]> objects = new ConcurrentSkipListMap<>();
+  private final List<byte[]> uploads = new ArrayList<>();
   private final HttpServer server;
   private Fault fault;
   private int faultCount;
@@ -45,6 +48,12 @@ final class FaultyS3Server implements AutoCloseable {
   synchronized void setFault(Fault newFault) {
     fault = newFault;
     faultCount = 0;
+  }
+
+  /** Returns whether any upload so far has contained {@code text}. */
+  synchronized boolean hasStoredText(String text) {
+    return uploads.stream()
+        .anyMatch(content -> new String(content, StandardCharsets.ISO_8859_1).contains(text));
   }
 
   synchronized int getFaultCount() {
@@ -93,6 +102,7 @@ final class FaultyS3Server implements AutoCloseable {
       sendResponse(exchange, 412, "<Error><Code>PreconditionFailed</Code></Error>");
     } else {
       objects.put(key, content);
+      uploads.add(content);
       exchange.getResponseHeaders().add("ETag", computeEtag(content));
       sendResponse(exchange, 200, "");
     }

@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -38,13 +39,15 @@ class JsonStateIT {
 
   @Test
   void resumesUpgradeAfterKill() throws Exception {
-    ebb.startCluster(0);
+    ebb.startEbb(List.of("migrate", "--data=data-0", "--workers=2", "--memory=64m"));
+    ebb.waitForLog(0, "recovered in");
     Path slowFile = Files.createFile(directory.resolve("slow"));
-    waitForStatus("converting the keys");
+    ebb.waitForLog(0, "Upgrading to version 2");
+    Thread.sleep(Duration.ofSeconds(1)); // The conversion of the keys takes several.
     ebb.killProcesses();
     Files.delete(slowFile);
 
-    ebb.replaceCluster(0);
+    ebb.startCluster(0);
     ebb.waitForVersion(2);
 
     finishRounds(30);
@@ -66,8 +69,11 @@ class JsonStateIT {
   }
 
   @Test
-  void runsRefusedVersionUntilDeployAndLetsOperatorChooseState() throws Exception {
+  void refusesMigrationUntilDeployAndLetsOperatorChooseState() throws Exception {
     ebb.runEbb("restore", "split-keys-backup", "--store=data-1/store");
+    assertThat(ebb.runEbb(2, "migrate", "--data=data-1", "--workers=2", "--memory=64m"))
+        .contains("until the next 'ebb deploy': the key of stage 'count'", "frozen-engine");
+    ebb.setFrozenEngine(true);
     ebb.startCluster(1);
     waitForStatus("until the next 'ebb deploy': the key of stage 'count'");
     produceLines("words", List.of("\"b a\""));
@@ -88,6 +94,9 @@ class JsonStateIT {
         "--jar=canonical.jar",
         "--param=split-keys=1",
         ebb.getUrlOption());
+    ebb.stopProcesses();
+    ebb.setFrozenEngine(false);
+    ebb.startCluster(1);
     produceLines("words", List.of("\"a b\"", "\"c d\""));
 
     assertThat(readLines("counts", 1)).containsExactly("[c, d] 2");

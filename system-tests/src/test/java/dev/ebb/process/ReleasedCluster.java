@@ -32,6 +32,7 @@ final class ReleasedCluster implements AutoCloseable {
   }
 
   void install() throws Exception {
+    EbbProcesses.requireFrozenEngine();
     String archive =
         runCommand(System.getProperty("ebb.home") + "/tools/release", "--no-aot-cache").strip();
     runCommand("tar", "--extract", "--strip-components=1", "--file=" + archive);

@@ -6,7 +6,7 @@ import java.util.concurrent.atomic.AtomicReference;
 
 /**
  * The {@link Revision} whose formats and behavior this process uses, so that nodes of an earlier
- * release understand it. A node or command starts at {@link #FIRST}, and follows the highest level
+ * release understand it. A node or command starts at {@link #MIN}, and follows the highest level
  * that it has read. So it has the cluster's level before it handles data that needs that level. Any
  * other program, such as a pipeline's test, has the level of a new cluster. See
  * journal/decisions/rolling-upgrades.md.
@@ -14,6 +14,9 @@ import java.util.concurrent.atomic.AtomicReference;
 public final class FeatureLevel {
   /** Earlier revisions are only read. */
   public static final Revision FIRST = Revision.V4;
+
+  /** The lowest level of a cluster. The frozen engine migrates the data of lower ones. */
+  public static final Revision MIN = Revision.V6;
 
   /** The revisions from {@link #FIRST} on, which this release can write. */
   public static final List<Revision> SUPPORTED =
@@ -23,9 +26,9 @@ public final class FeatureLevel {
 
   private FeatureLevel() {}
 
-  /** Lowers the level to {@link #FIRST}. A process calls this before it contacts a cluster. */
-  public static void resetToFirst() {
-    ACTIVE.set(FIRST);
+  /** Lowers the level to {@link #MIN}. A process calls this before it contacts a cluster. */
+  public static void resetToMin() {
+    ACTIVE.set(MIN);
   }
 
   public static Revision getActive() {

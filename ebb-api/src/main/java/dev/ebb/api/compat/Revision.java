@@ -19,10 +19,13 @@ public enum Revision {
   /** Release 0.4.0. */
   V4(4),
 
-  V5(5);
+  /** Release 0.5.0, and the frozen engine. */
+  V5(5),
+
+  V6(6);
 
   /** The highest {@link FeatureLevel} of this release. */
-  public static final Revision LATEST = V5;
+  public static final Revision LATEST = V6;
 
   private static final ScopedValue<Revision> CURRENT = ScopedValue.newInstance();
 

@@ -1,7 +1,9 @@
 package dev.ebb.cli.backup;
 
+import dev.ebb.backup.BackupIndex;
 import dev.ebb.backup.Restore;
 import dev.ebb.backup.Transfers;
+import dev.ebb.cli.migration.FrozenEngine;
 import dev.ebb.cli.options.ShardLimits;
 import dev.ebb.cli.options.StoreOptions;
 import dev.ebb.cluster.io.ObjectStore;
@@ -18,8 +20,10 @@ import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 /** {@code ebb restore}. */
 @Command(
@@ -51,10 +55,18 @@ public final class RestoreCommand implements Callable<Integer> {
   @Mixin private StoreOptions storeOptions = new StoreOptions();
   @Mixin private TransferOptions transferOptions = new TransferOptions();
 
+  @Spec
+  @SuppressWarnings("NullAway.Init") // picocli sets it.
+  private CommandSpec spec;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     if (shardCount != null) {
       ShardLimits.checkShardCount(shardCount);
+    }
+    if (BackupIndex.needsMigration(storeOptions.openWithRetries(location))) {
+      // The first start of the cluster migrates the result.
+      return FrozenEngine.runCommand(spec);
     }
     ClusterDescription source = transferOptions.runJob(this::restoreBackup);
     System.out.printf(

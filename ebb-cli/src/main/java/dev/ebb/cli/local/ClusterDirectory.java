@@ -1,5 +1,6 @@
 package dev.ebb.cli.local;
 
+import dev.ebb.cli.options.ClusterIdFile;
 import dev.ebb.cluster.Address;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.system.ConfigurationException;
@@ -8,6 +9,7 @@ import dev.ebb.cluster.system.PortReservations;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -29,7 +31,10 @@ record ClusterDirectory(Path root) {
   static final int COORDINATOR_COUNT = 3;
   static final String HOST = "127.0.0.1";
 
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
+
+  /** It has the same content. Releases before 0.6.0 refuse any other version. */
+  private static final int EARLIER_FORMAT_VERSION = 1;
 
   private record Settings(int version, List<Integer> coordinatorPorts) {}
 
@@ -55,11 +60,12 @@ record ClusterDirectory(Path root) {
     if (Files.notExists(file)) {
       List<Integer> ports =
           Stream.generate(PortReservations::reserveFreePort).limit(COORDINATOR_COUNT).toList();
-      var created = new Settings(FORMAT_VERSION, ports);
-      FileOperations.writeAtomically(file, JsonMapper.shared().writeValueAsString(created));
+      writeSettings(file, ports);
     }
     Settings settings = JsonMapper.shared().readValue(file, Settings.class);
-    if (settings.version() != FORMAT_VERSION) {
+    if (settings.version() == EARLIER_FORMAT_VERSION) {
+      writeSettings(file, settings.coordinatorPorts());
+    } else if (settings.version() != FORMAT_VERSION) {
       throw new ConfigurationException(file + " has the unknown version " + settings.version());
     }
     var coordinators = new TreeMap<NodeId, Address>();
@@ -82,10 +88,23 @@ record ClusterDirectory(Path root) {
     }
   }
 
+  List<ClusterIdFile> readClusterIdFiles() throws IOException {
+    var files = new ArrayList<ClusterIdFile>();
+    for (NodeId node : listNodes()) {
+      files.add(new ClusterIdFile(getNodeDirectory(node)));
+    }
+    return files;
+  }
+
   void deleteNodeDirectory(NodeId node) throws IOException {
     Path directory = getNodeDirectory(node);
     if (Files.exists(directory)) {
       FileOperations.deleteRecursively(directory);
     }
+  }
+
+  private static void writeSettings(Path file, List<Integer> coordinatorPorts) throws IOException {
+    var settings = new Settings(FORMAT_VERSION, coordinatorPorts);
+    FileOperations.writeAtomically(file, JsonMapper.shared().writeValueAsString(settings));
   }
 }

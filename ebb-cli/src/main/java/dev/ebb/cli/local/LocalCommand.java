@@ -8,6 +8,7 @@ import dev.ebb.admin.monitoring.MonitoringRoutes;
 import dev.ebb.cli.config.ArgumentsFile;
 import dev.ebb.cli.config.ConfigFile;
 import dev.ebb.cli.credentials.CredentialsOption;
+import dev.ebb.cli.migration.DataMigration;
 import dev.ebb.cli.options.DataDirectoryLock;
 import dev.ebb.cli.options.Failures;
 import dev.ebb.cli.options.MemoryOptions;
@@ -103,6 +104,7 @@ public final class LocalCommand implements Callable<Integer> {
 
   @Mixin private StoreOptions storeOptions;
   @Mixin private CredentialsOption security;
+  @Mixin private DataMigration migration;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -115,6 +117,11 @@ public final class LocalCommand implements Callable<Integer> {
       cpuSet.checkAvailable();
     }
     var directory = new ClusterDirectory(dataDirectory.toAbsolutePath().normalize());
+    DataDirectoryLock.acquire(directory.root()).close(); // Explains an unusable directory.
+    ObjectStore store = openStore(directory);
+    if (!migration.migrateIfNeeded(directory.root(), directory.readClusterIdFiles(), store)) {
+      return 0;
+    }
     try (var _ = DataDirectoryLock.acquire(directory.root())) {
       var commands =
           new NodeCommandFactory(
@@ -124,12 +131,13 @@ public final class LocalCommand implements Callable<Integer> {
               kafkaPort,
               ArgumentsFile.writeArguments(
                   directory.getArgumentsFile(), createSharedArguments(directory, workers)));
-      runCluster(commands);
+      runCluster(commands, store);
     }
     return 0;
   }
 
-  private void runCluster(NodeCommandFactory commands) throws IOException, InterruptedException {
+  private void runCluster(NodeCommandFactory commands, ObjectStore store)
+      throws IOException, InterruptedException {
     var coordinators = new CoordinatorList(commands.coordinators());
     try (var loop = new NettyEventLoop("admin", Failures::halt);
         var network =
@@ -144,7 +152,7 @@ public final class LocalCommand implements Callable<Integer> {
         var supervisor = new Supervisor(commands, network.getAddress(), cpuSet)) {
       ProvisioningServer.listen(loop, network, supervisor);
       CoordinatorClient.followLeader(loop, network, coordinators);
-      admin.addRoutes(UploadRoutes.createRoutes(openStore(commands.directory())));
+      admin.addRoutes(UploadRoutes.createRoutes(store));
       admin.addRoutes(MonitoringRoutes.createRoutes(new ClusterMonitor(loop, admin)));
       Runtime.getRuntime().addShutdownHook(new Thread(supervisor::close));
       for (NodeId node : listInitialNodes(commands)) {

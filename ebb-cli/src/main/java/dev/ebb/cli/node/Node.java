@@ -2,6 +2,7 @@ package dev.ebb.cli.node;
 
 import dev.ebb.api.compat.Revision;
 import dev.ebb.cli.node.NodeOptions.Role;
+import dev.ebb.cli.options.ClusterIdFile;
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.Outcome;
 import dev.ebb.cluster.control.ControlMessage.Problem;

@@ -5,7 +5,10 @@ import dev.ebb.admin.AdminService;
 import dev.ebb.admin.UploadRoutes;
 import dev.ebb.admin.monitoring.MonitoringRoutes;
 import dev.ebb.cli.config.ConfigFile;
+import dev.ebb.cli.migration.DataMigration;
+import dev.ebb.cli.migration.MigratedDirectory;
 import dev.ebb.cli.node.NodeOptions.Role;
+import dev.ebb.cli.options.ClusterIdFile;
 import dev.ebb.cli.options.DataDirectoryLock;
 import dev.ebb.cli.options.Failures;
 import dev.ebb.cli.options.MemoryOptions;
@@ -66,6 +69,7 @@ public final class NodeCommand implements Callable<Integer> {
   @Mixin private PipelineOptions pipelineOptions = new PipelineOptions();
   @Mixin private ScalingOptions scalingOptions = new ScalingOptions();
   @Mixin private ProvisionerOptions provisionerOptions = new ProvisionerOptions();
+  @Mixin private DataMigration migration = new DataMigration();
 
   private final NodeMonitor monitor = new NodeMonitor();
 
@@ -88,12 +92,17 @@ public final class NodeCommand implements Callable<Integer> {
   }
 
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws IOException, InterruptedException {
     options.validate();
     Failures.haltOnUncaughtFailures();
     ParentProcess parent = options.parent;
     if (parent != null) {
       return runWorkerProcess(parent);
+    }
+    ObjectStore store = runStartStep(storeOptions::openStore);
+    if (!migration.migrateIfNeeded(
+        options.dataDirectory, List.of(new ClusterIdFile(options.dataDirectory)), store)) {
+      return 0;
     }
     try (var lock = DataDirectoryLock.acquire(options.dataDirectory);
         var shutdown = new GracefulShutdown()) {
@@ -101,7 +110,7 @@ public final class NodeCommand implements Callable<Integer> {
       if (provisionerOptions.isSupervised()) {
         Thread.ofPlatform().name("supervisor").daemon().start(shutdown::exitAtEndOfInput);
       }
-      Services services = runStartStep(this::startServices);
+      Services services = runStartStep(() -> startServices(store));
       AdminServer admin = runStartStep(() -> startHttpServer(services));
       return options.hasWorkerProcess()
           ? runParentProcess(services, admin.getUrl(), shutdown)
@@ -136,7 +145,7 @@ public final class NodeCommand implements Callable<Integer> {
     parent.bindLifetime();
     try (var _ = DataDirectoryLock.acquireForWorker(options.dataDirectory);
         var shutdown = new GracefulShutdown()) {
-      Services services = runStartStep(this::startServices);
+      Services services = runStartStep(() -> startServices(storeOptions.openStore()));
       WorkerProbe.serveRequests(services.replicaLoop(), services.network(), monitor);
       var topicClient =
           new TopicClient(services.replicaLoop(), services.network(), options.getCoordinators());
@@ -176,9 +185,9 @@ public final class NodeCommand implements Callable<Integer> {
     }
   }
 
-  private Services startServices() throws IOException {
+  private Services startServices(ObjectStore store) throws IOException {
     var clusterIdFile = new ClusterIdFile(options.dataDirectory);
-    ObjectStore store = storeOptions.openStore();
+    new MigratedDirectory(options.dataDirectory).deleteEarlierLogs(clusterIdFile);
     var replicaLoop = new NettyEventLoop("replica", Failures::halt);
     var bindAddress = new Address(options.bindHost, options.getInternalPort());
     var network =
@@ -265,7 +274,9 @@ public final class NodeCommand implements Callable<Integer> {
             network,
             () -> consensus.getMembers().keySet(),
             scalingOptions.getProvisionDelay());
-    var environment = new CoordinatorEnvironment(loop, network, store, provisioner);
+    var migrated = new MigratedDirectory(options.dataDirectory);
+    var environment =
+        new CoordinatorEnvironment(loop, network, store, provisioner, migrated.readConnectors());
     Coordinator coordinator = awaitStart(Coordinator.start(environment, consensus, seed, config));
     AdminService.listen(loop, network, coordinator);
     monitor.observeCoordinator(coordinator);
@@ -273,6 +284,7 @@ public final class NodeCommand implements Callable<Integer> {
         CoordinatorClient.fetchView(loop, network, options.getCoordinators()).join();
     pipelineOptions.checkResumable(view, workers.max());
     identity.storeClusterId(view.clusterId());
+    migrated.deleteConnectors();
     // The store may hang, and a coordinator must run without it.
     Thread.ofPlatform()
         .name("store-check")

@@ -51,16 +51,18 @@ public final class PipelineOptions {
 
   /** Returns what a new cluster starts with: a restore in {@code store}, or else this pipeline. */
   public Supplier<ClusterSeed> prepareSeed(ObjectStore store, int maxWorkers) throws IOException {
+    // The seed of a migrated cluster has an earlier release's format.
+    boolean hasCluster = new MetadataStore(store).hasCluster();
     Optional<ClusterSeed> restored =
-        store.isInitialized() ? new RestoredStore(store).findSeed() : Optional.empty();
+        store.isInitialized() && !hasCluster
+            ? new RestoredStore(store).findSeed()
+            : Optional.empty();
     if (restored.isPresent()) {
       return restored::get;
     }
     // A coordinator that joins an existing cluster needs no pipeline.
     PipelineSource.Draft draft =
-        new MetadataStore(store).hasCluster()
-            ? null
-            : draftFirstVersion(maxWorkers, /* isNew= */ true);
+        hasCluster ? null : draftFirstVersion(maxWorkers, /* isNew= */ true);
     // A coordinator with an empty disk may yet join a cluster whose store is not mounted.
     return () -> {
       try {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ebb.cluster.metadata.Deployment;
 import dev.ebb.cluster.metadata.Layout;
+import dev.ebb.coordinator.history.MetadataStore;
 import dev.ebb.state.objects.DirectoryObjectStore;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -53,7 +54,7 @@ class OptionsTest {
     store.initialize();
     assertThatThrownBy(() -> new PipelineOptions().prepareSeed(store, 3))
         .hasMessage("--pipeline is required");
-    store.put("metadata-positions/9.0000000000000001.cluster", new byte[0]);
+    store.put(MetadataStore.NAME, new byte[Long.BYTES]);
     assertThatCode(() -> new PipelineOptions().prepareSeed(store, 3)).doesNotThrowAnyException();
   }
 

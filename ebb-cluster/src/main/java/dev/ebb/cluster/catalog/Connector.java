@@ -43,7 +43,7 @@ public record Connector(
   }
 
   /** Returns the form in which it may leave the cluster's nodes. */
-  Connector withoutSettings() {
+  public Connector withoutSettings() {
     return isRunning()
         ? markStopped(definition.isDetached() ? State.INTERRUPTED : State.RELEASED)
         : this;

@@ -7,7 +7,9 @@ import dev.ebb.api.codec.DecodingException;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.api.compat.Revision;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.function.Function;
 import java.util.zip.CRC32C;
 
@@ -42,6 +44,24 @@ public final class ObjectFormat<T> {
     codec.getCodec(version).encode(value, encoder);
     encoder.writeInt(computeChecksum(encoder.getArray(), encoder.getSize()));
     return encoder.toByteArray();
+  }
+
+  /** Returns the format version of the object {@code name}, or nothing if it is absent. */
+  public static OptionalInt readVersion(ObjectStore store, String name) throws IOException {
+    try {
+      return OptionalInt.of(getVersion(new ObjectRange(name, 0, Integer.BYTES).readContent(store)));
+    } catch (NoSuchFileException _) {
+      return OptionalInt.empty();
+    }
+  }
+
+  public static int getVersion(byte[] content) {
+    return new Decoder(Bytes.wrap(content)).readInt();
+  }
+
+  /** Returns whether the frozen engine or an earlier release has written {@code version}. */
+  public boolean isBelowMinLevel(int version) {
+    return codec.isBelowMinLevel(version);
   }
 
   public T decode(byte[] content) throws IOException {

@@ -74,6 +74,11 @@ public final class VersionedCodec<T> implements Codec<T> {
     return codecsByLevel.get(version - firstVersion);
   }
 
+  /** Returns whether {@code version} is that of a level below {@link FeatureLevel#MIN}. */
+  boolean isBelowMinLevel(int version) {
+    return version - firstVersion < FeatureLevel.MIN.getNumber() - FeatureLevel.FIRST.getNumber();
+  }
+
   /** Reads the content that follows {@code version}, and adopts its level. */
   public T decodeContent(long version, Decoder decoder) {
     if (version < 0 || version > Short.MAX_VALUE) {

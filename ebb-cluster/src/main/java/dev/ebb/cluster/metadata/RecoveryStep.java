@@ -1,10 +1,25 @@
 package dev.ebb.cluster.metadata;
 
 import dev.ebb.cluster.Incarnation;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The steps of {@code ebb recover}, in their order. Each is ignored outside of its stage. */
 public sealed interface RecoveryStep {
+  int SNAPSHOT_PART_BYTES = 512 << 10;
+
+  /** Returns the {@link AddSnapshotPart} steps that carry {@code snapshot}. */
+  static List<RecoveryStep> splitSnapshot(byte[] snapshot) {
+    var parts = new ArrayList<RecoveryStep>();
+    for (int start = 0; start < snapshot.length; start += SNAPSHOT_PART_BYTES) {
+      int end = Math.min(start + SNAPSHOT_PART_BYTES, snapshot.length);
+      parts.add(new AddSnapshotPart(parts.size(), Arrays.copyOfRange(snapshot, start, end)));
+    }
+    return parts;
+  }
+
   /** Carries the snapshot's part number {@code index}, since the whole may exceed a Raft entry. */
   record AddSnapshotPart(int index, byte[] content) implements RecoveryStep {}
 
@@ -28,4 +43,7 @@ public sealed interface RecoveryStep {
 
   /** Lets the leader assign the tasks. */
   record Finish() implements RecoveryStep {}
+
+  /** Is no part of a recovery: makes a migration's snapshot the metadata of an empty Raft log. */
+  record ImportSnapshot(int partCount) implements RecoveryStep {}
 }

@@ -258,7 +258,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
   }
 
   private static String removeVersion(String greeting) {
-    return greeting.replaceFirst("\\d{1,9}$", "");
+    return greeting.replaceAll("^ebb/\\d+|\\d{1,9}$", "");
   }
 
   private <M> void moveToListener(Channel channel, Listener<M> listener, Handshake handshake) {
@@ -279,7 +279,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
   }
 
   private static String createGreeting(Protocol<?> protocol) {
-    return "ebb/2 " + protocol.name() + "/" + protocol.version();
+    return "ebb/3 " + protocol.name() + "/" + protocol.version();
   }
 
   private static ChannelInitializer<Channel> createInitializer(Consumer<Channel> setup) {

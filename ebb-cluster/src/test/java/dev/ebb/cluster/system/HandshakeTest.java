@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class HandshakeTest {
-  private static final String GREETING = "ebb/2 echo/1";
+  private static final String GREETING = "ebb/3 echo/1";
 
   @TempDir private Path directory;
 

@@ -207,7 +207,7 @@ class NettyNetworkTest {
   void closesOnlyTheConnectionWithAMalformedFrame(int frameLength) throws Exception {
     try (var socket = new Socket("127.0.0.1", server.getAddress().port())) {
       socket.setSoTimeout(20_000);
-      assertThat(HandshakeTest.authenticate(socket, NodeCredentials.NONE, "ebb/2 echo/1")).isTrue();
+      assertThat(HandshakeTest.authenticate(socket, NodeCredentials.NONE, "ebb/3 echo/1")).isTrue();
       socket
           .getOutputStream()
           .write(ByteBuffer.allocate(5).putInt(frameLength).put((byte) 100).array());

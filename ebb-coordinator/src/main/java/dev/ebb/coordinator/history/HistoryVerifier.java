@@ -13,8 +13,8 @@ import dev.ebb.cluster.metadata.HistoryPosition;
 import dev.ebb.cluster.metadata.RecoveryStep;
 import dev.ebb.coordinator.state.ClusterState;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.HashSet;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
@@ -47,7 +47,6 @@ public final class HistoryVerifier implements AutoCloseable {
   private static final Duration MIN_STORE_IDLE_DURATION = Duration.ofSeconds(5);
 
   private static final Duration UPLOAD_TIMEOUT = Duration.ofSeconds(30);
-  private static final int SNAPSHOT_PART_BYTES = 512 << 10;
   private static final int UPLOAD_RECORD_LEVEL = Revision.V5.getNumber();
 
   private final EventLoop loop;
@@ -111,6 +110,13 @@ public final class HistoryVerifier implements AutoCloseable {
   /** Returns whether a new cluster may be created, because no witness knows of an earlier one. */
   public boolean mayDeploy() {
     return conflict == null && isStoreVerified && state.getDeployment() == null;
+  }
+
+  /** Returns the snapshot that the frozen engine has left, if no leader has imported it yet. */
+  public Optional<byte[]> findMigratedSnapshot() {
+    return Optional.ofNullable(stored)
+        .filter(latest -> latest.isMigrated() && state.getDeployment() == null)
+        .map(latest -> latest.content().snapshot());
   }
 
   public boolean mayServe() {
@@ -192,9 +198,7 @@ public final class HistoryVerifier implements AutoCloseable {
     if (conflict == null || !isStoreVerified) {
       return "the metadata must be compared with the object store: " + storeFailure;
     }
-    if (stored == null
-        || stored.content().snapshot().length == 0
-        || (state.getDeployment() != null && !isOwnStore(stored))) {
+    if (stored == null || (state.getDeployment() != null && !isOwnStore(stored))) {
       throw new IllegalArgumentException("--store has no snapshot of this cluster's metadata");
     }
     if (loop.getNanoTime() - storeChangeNanos < MIN_STORE_IDLE_DURATION.toNanos()) {
@@ -256,18 +260,15 @@ public final class HistoryVerifier implements AutoCloseable {
   }
 
   private void submitSnapshot(byte[] snapshot, long timeMs) {
-    int partCount = Math.ceilDiv(snapshot.length, SNAPSHOT_PART_BYTES);
-    for (int index = 0; index < partCount; index++) {
-      int start = index * SNAPSHOT_PART_BYTES;
-      byte[] part =
-          Arrays.copyOfRange(
-              snapshot, start, Math.min(start + SNAPSHOT_PART_BYTES, snapshot.length));
-      var _ = metadata.submit(new Command.Recover(new RecoveryStep.AddSnapshotPart(index, part)));
+    List<RecoveryStep> parts = RecoveryStep.splitSnapshot(snapshot);
+    for (RecoveryStep part : parts) {
+      var _ = metadata.submit(new Command.Recover(part));
     }
     var _ =
         metadata.submit(
             new Command.Recover(
-                new RecoveryStep.InstallSnapshot(partCount, loop.getRandom().nextLong(), timeMs)));
+                new RecoveryStep.InstallSnapshot(
+                    parts.size(), loop.getRandom().nextLong(), timeMs)));
   }
 
   private void verifyStore(Optional<MetadataStore.Stored> latest) {
@@ -280,7 +281,7 @@ public final class HistoryVerifier implements AutoCloseable {
       storeFailure = "it is not the store of cluster " + state.getClusterId();
       isStoreDue = false;
     }
-    if (latest.isEmpty()) {
+    if (latest.isEmpty() || findMigratedSnapshot().isPresent()) {
       return;
     }
     MetadataStore.Content content = latest.get().content();
@@ -292,7 +293,7 @@ public final class HistoryVerifier implements AutoCloseable {
       verifyNodePosition("the object store", content.lostPosition());
     }
     hasWitnessInStore = content.position().version() >= state.getRecovery().getFirstVersion();
-    if (conflict == null && content.snapshot().length > 0) {
+    if (conflict == null) {
       uploadedVersion = content.position().version();
       while (!uploadsByVersion.isEmpty() && uploadsByVersion.firstKey() <= uploadedVersion) {
         uploadsByVersion.pollFirstEntry().getValue().complete(null);

@@ -1,35 +1,39 @@
 package dev.ebb.coordinator.history;
 
+import dev.ebb.api.codec.RevisionCodec;
+import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.io.ObjectFormat;
 import dev.ebb.cluster.io.ObjectStore;
 import dev.ebb.cluster.metadata.HistoryPosition;
 import dev.ebb.coordinator.state.ClusterState;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HexFormat;
+import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 
 /** The latest snapshot of the metadata, in one object that leaders overwrite. Calls block. */
 public record MetadataStore(ObjectStore objectStore) {
   public static final String NAME = "metadata";
 
-  /**
-   * Earlier releases stored only positions, as empty objects named {@code <version>.<term
-   * id>.<cluster id>}.
-   */
-  private static final String PREFIX = "metadata-positions/";
+  /** Releases before 0.4.0 have objects with this prefix instead. */
+  private static final String POSITIONS_PREFIX = "metadata-positions/";
+
+  /** The format version with which the frozen engine commits a migration. No release writes it. */
+  private static final int MIGRATED_VERSION = 0;
 
   private static final ObjectFormat<Content> FORMAT =
-      new ObjectFormat<>("the metadata snapshot", 1, Content.class);
+      new ObjectFormat<>(
+          "the metadata snapshot",
+          1,
+          Content.class,
+          Map.of(MIGRATED_VERSION, new RevisionCodec<>(Content.class, Revision.V5)::decode));
 
   /**
    * The object's content.
    *
    * @param lostPosition one that a node has seen, and a leader has lacked
-   * @param snapshot the state at {@code position}, or empty if only an earlier release has stored
-   *     that
+   * @param snapshot the state at {@code position}
    */
   record Content(
       HistoryPosition position,
@@ -37,8 +41,8 @@ public record MetadataStore(ObjectStore objectStore) {
       long timeMs,
       byte[] snapshot) {}
 
-  /** {@code etag} is null if the content is that of an earlier release. */
-  record Stored(Content content, @Nullable String etag) {}
+  /** {@code isMigrated} is true until a leader has imported the frozen engine's result. */
+  record Stored(Content content, String etag, boolean isMigrated) {}
 
   /** Returns the state in the content of the object {@link #NAME}. */
   public static ClusterState decodeState(byte[] object) throws IOException {
@@ -46,11 +50,7 @@ public record MetadataStore(ObjectStore objectStore) {
   }
 
   public boolean belongsTo(String clusterId) throws IOException {
-    // The first upload after an upgrade can fall between a read's two requests.
-    Optional<Stored> stored = readLatest();
-    return (stored.isPresent() ? stored : readLatest())
-        .filter(latest -> latest.content().position().clusterId().equals(clusterId))
-        .isPresent();
+    return findClusterId().filter(clusterId::equals).isPresent();
   }
 
   /** Returns nothing if the store has no metadata, as while its file system is not mounted. */
@@ -61,22 +61,26 @@ public record MetadataStore(ObjectStore objectStore) {
   }
 
   public boolean hasCluster() throws IOException {
-    return findClusterId().isPresent();
+    return objectStore.isInitialized() && ObjectFormat.readVersion(objectStore, NAME).isPresent();
+  }
+
+  /** Returns whether the store has a cluster that only the frozen engine can open. */
+  public boolean needsMigration() throws IOException {
+    OptionalInt version = ObjectFormat.readVersion(objectStore, NAME);
+    return version.isPresent() ? needsMigration(version.getAsInt()) : hasEarlierPositions();
   }
 
   Optional<Stored> readLatest() throws IOException {
-    Optional<ObjectStore.TaggedContent> object = objectStore.findTagged(NAME);
-    if (object.isPresent()) {
-      return Optional.of(
-          new Stored(FORMAT.decode(object.get().content().toByteArray()), object.get().etag()));
+    ObjectStore.TaggedContent object = objectStore.findTagged(NAME).orElse(null);
+    if (object == null) {
+      checkMigrated(!hasEarlierPositions());
+      return Optional.empty();
     }
-    var positions = new ArrayList<HistoryPosition>();
-    for (String name : objectStore.listObjects(PREFIX)) {
-      positions.add(parseName(name));
-    }
-    return positions.stream()
-        .max(Comparator.comparingLong(HistoryPosition::version))
-        .map(position -> new Stored(new Content(position, null, 0, new byte[0]), null));
+    byte[] encoded = object.content().toByteArray();
+    int version = ObjectFormat.getVersion(encoded);
+    checkMigrated(!needsMigration(version));
+    return Optional.of(
+        new Stored(FORMAT.decode(encoded), object.etag(), version == MIGRATED_VERSION));
   }
 
   /**
@@ -87,24 +91,22 @@ public record MetadataStore(ObjectStore objectStore) {
     Optional<String> etag =
         objectStore.putIfMatch(
             NAME, FORMAT.encode(content), expected == null ? null : expected.etag());
-    if (etag.isEmpty()) {
-      return readLatest();
-    }
-    if (expected != null && expected.etag() == null) {
-      for (String name : objectStore.listObjects(PREFIX)) {
-        objectStore.delete(name);
-      }
-    }
-    return Optional.of(new Stored(content, etag.get()));
+    return etag.isEmpty()
+        ? readLatest()
+        : Optional.of(new Stored(content, etag.get(), /* isMigrated= */ false));
   }
 
-  private static HistoryPosition parseName(String name) throws IOException {
-    String[] fields = name.substring(PREFIX.length()).split("\\.", 3);
-    try {
-      return new HistoryPosition(
-          fields[2], HexFormat.fromHexDigitsToLong(fields[1]), Long.parseLong(fields[0]));
-    } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
-      throw new IOException("object " + name + " does not name a position", e);
+  private boolean hasEarlierPositions() throws IOException {
+    return !objectStore.listObjects(POSITIONS_PREFIX).isEmpty();
+  }
+
+  private static boolean needsMigration(int version) {
+    return version != MIGRATED_VERSION && FORMAT.isBelowMinLevel(version);
+  }
+
+  private static void checkMigrated(boolean isMigrated) throws IOException {
+    if (!isMigrated) {
+      throw new IOException("the object store has an earlier release's cluster: run 'ebb migrate'");
     }
   }
 }

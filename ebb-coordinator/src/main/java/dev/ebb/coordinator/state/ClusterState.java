@@ -11,6 +11,9 @@ import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.Outcome;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.catalog.Catalog;
+import dev.ebb.cluster.catalog.CatalogChange;
+import dev.ebb.cluster.catalog.Connector;
+import dev.ebb.cluster.catalog.ConnectorChange;
 import dev.ebb.cluster.catalog.Renumbering;
 import dev.ebb.cluster.control.Route;
 import dev.ebb.cluster.io.VersionedCodec;
@@ -34,6 +37,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The cluster's metadata. The same commands in the same order give the same state. */
@@ -153,6 +157,29 @@ public final class ClusterState {
   /** Restores the result of {@link #createSnapshot}. */
   public static ClusterState fromSnapshot(byte[] snapshot) {
     return new ClusterState(SNAPSHOT_CODEC.fromByteArray(snapshot));
+  }
+
+  /**
+   * Returns the commands that give a new Raft log the state of a migrated cluster, at the highest
+   * feature level.
+   *
+   * @param connectors with the settings that {@code snapshot} omits
+   */
+  public static List<Command> createImportCommands(byte[] snapshot, List<Connector> connectors) {
+    ClusterState state = fromSnapshot(snapshot);
+    state.featureLevel = Revision.LATEST.getNumber();
+    for (Connector connector : connectors) {
+      if (connector.isRunning()
+          && state.catalog.listConnectors().contains(connector.withoutSettings())) {
+        var restore = new ConnectorChange.Restore(connector);
+        var change = new CatalogChange.ChangeConnector(connector.getName(), restore);
+        state.catalog.apply(state.clusterId, state.featureLevel, change);
+      }
+    }
+    List<RecoveryStep> parts = RecoveryStep.splitSnapshot(state.createSnapshot());
+    return Stream.concat(parts.stream(), Stream.of(new RecoveryStep.ImportSnapshot(parts.size())))
+        .<Command>map(Command.Recover::new)
+        .toList();
   }
 
   public byte[] createSnapshot() {

@@ -84,10 +84,12 @@ public final class RecoveryState {
       snapshotParts.add(part);
     } else if (step instanceof RecoveryStep.InstallSnapshot install
         && install.partCount() == snapshotParts.size()) {
-      var snapshot = new ByteArrayOutputStream();
-      snapshotParts.forEach(part -> snapshot.writeBytes(part.content()));
-      installedState = ClusterState.fromSnapshot(snapshot.toByteArray());
+      installedState = decodeSnapshotParts();
       installedState.beginRecovery(install, /* hadOldRaftLog= */ deployments.getCurrent() != null);
+    } else if (step instanceof RecoveryStep.ImportSnapshot(int partCount)
+        && partCount == snapshotParts.size()
+        && deployments.getCurrent() == null) {
+      installedState = decodeSnapshotParts();
     } else if (progress != null && isPending()) {
       progress =
           isListingSegments()
@@ -134,6 +136,12 @@ public final class RecoveryState {
     if (progress != null && isPending()) {
       progress = progress.addLoss(writer, "the log of " + writer + " lacks its unreadable entries");
     }
+  }
+
+  private ClusterState decodeSnapshotParts() {
+    var snapshot = new ByteArrayOutputStream();
+    snapshotParts.forEach(part -> snapshot.writeBytes(part.content()));
+    return ClusterState.fromSnapshot(snapshot.toByteArray());
   }
 
   private RecoveryProgress applyInventoryStep(RecoveryProgress current, RecoveryStep step) {

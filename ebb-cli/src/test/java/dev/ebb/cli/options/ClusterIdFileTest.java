@@ -1,4 +1,4 @@
-package dev.ebb.cli.node;
+package dev.ebb.cli.options;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
