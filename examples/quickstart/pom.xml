@@ -6,7 +6,7 @@
   <version>1.0</version>
 
   <properties>
-    <ebb.version>0.4.0</ebb.version>
+    <ebb.version>0.5.0</ebb.version>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- A cluster knows its pipeline by the jar's hash, so a rebuild must give the same bytes. -->

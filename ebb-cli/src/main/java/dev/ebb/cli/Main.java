@@ -32,6 +32,7 @@ import dev.ebb.cli.topic.ProduceCommand;
 import dev.ebb.cli.topic.StateCommand;
 import dev.ebb.cli.topic.TopicsCommand;
 import dev.ebb.cluster.Address;
+import dev.ebb.cluster.DataMigration;
 import dev.ebb.cluster.system.ConfigurationException;
 import java.security.Security;
 import java.time.Duration;
@@ -86,7 +87,24 @@ public final class Main {
     Security.setProperty("networkaddress.cache.ttl", "1");
     Security.setProperty("networkaddress.cache.negative.ttl", "1");
     FeatureLevel.resetToFirst();
-    System.exit(runCommand(List.of(arguments)));
+    List<String> command = List.of(arguments);
+    if (!command.isEmpty() && command.getFirst().equals("migrate")) {
+      command = startMigration(command.subList(1, command.size()));
+    }
+    System.exit(runCommand(command));
+  }
+
+  /**
+   * Handles {@code ebb migrate local|node OPTION...}. It ends with code 0 once the store is
+   * migrated, or at the end of standard input, so a later release that runs it must check which.
+   */
+  private static List<String> startMigration(List<String> command) {
+    if (command.isEmpty() || !List.of("local", "node").contains(command.getFirst())) {
+      System.exit(
+          Failures.report(new ConfigurationException("usage: ebb migrate local|node OPTION...")));
+    }
+    System.setProperty(DataMigration.PROPERTY, "true");
+    return command;
   }
 
   static int runCommand(List<String> arguments) {
@@ -121,6 +139,8 @@ public final class Main {
         .registerConverter(Address.class, Address::parse)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
+        // A later release passes its own options on.
+        .setUnmatchedArgumentsAllowed(DataMigration.isActive())
         .setParameterExceptionHandler((failure, _) -> reportUsageError(failure))
         .setExecutionExceptionHandler((failure, _, _) -> Failures.report(failure));
     ConfigFile.declareOption(commandLine);

@@ -2,14 +2,18 @@ package dev.ebb.coordinator;
 
 import dev.ebb.api.compat.FeatureLevel;
 import dev.ebb.api.compat.Revision;
+import dev.ebb.cluster.DataMigration;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.Outcome;
+import dev.ebb.cluster.TaskId;
+import dev.ebb.cluster.catalog.Connector;
 import dev.ebb.cluster.control.ControlMessage;
 import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.metadata.ClusterSeed;
 import dev.ebb.cluster.metadata.Command;
 import dev.ebb.cluster.metadata.Deployment;
+import dev.ebb.cluster.metadata.HistoryPosition;
 import dev.ebb.coordinator.consensus.Consensus;
 import dev.ebb.coordinator.consensus.Consensus.Leadership;
 import dev.ebb.coordinator.failure.LeadershipHandover;
@@ -25,6 +29,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -109,6 +114,24 @@ public final class Coordinator implements AutoCloseable {
   public CompletableFuture<Optional<Deployment>> getDeployment() {
     return CompletableFuture.supplyAsync(
         () -> Optional.ofNullable(leader == null ? null : state.getDeployment()), loop);
+  }
+
+  /** Returns nothing on a follower, or while the {@link DataMigration} has work left. */
+  public CompletableFuture<Optional<SortedMap<TaskId, String>>> findFinalCheckpoints() {
+    return CompletableFuture.supplyAsync(
+        () ->
+            Optional.ofNullable(leader)
+                .flatMap(term -> term.getMigrationProgress().findFinalCheckpoints()),
+        loop);
+  }
+
+  /** Returns the connectors with their settings, once this replica has reached {@code position}. */
+  public CompletableFuture<Optional<List<Connector>>> findConnectors(HistoryPosition position) {
+    return CompletableFuture.supplyAsync(
+        () ->
+            Optional.of(state.getCatalog().listConnectors())
+                .filter(_ -> state.containsPosition(position)),
+        loop);
   }
 
   /** Returns the status without the text of keys. */

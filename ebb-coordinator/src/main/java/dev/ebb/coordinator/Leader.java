@@ -1,5 +1,6 @@
 package dev.ebb.coordinator;
 
+import dev.ebb.cluster.DataMigration;
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.TaskId;
@@ -73,6 +74,8 @@ final class Leader implements Sessions.WorkerListener, AutoCloseable {
   private final OperatorService operatorService;
   private final Monitor monitor;
   private final TableLoads tableLoads;
+  private final MigrationProgress migrationProgress;
+  private final int workerCountAtElection;
   private final ConnectorSupervisor connectors;
   private final List<Cancellable> timers;
   private ControlMessage.DeploymentChange announced;
@@ -119,6 +122,9 @@ final class Leader implements Sessions.WorkerListener, AutoCloseable {
             this,
             this::getFlushInterval);
     detector.setMessenger(sessions);
+    migrationProgress =
+        new MigrationProgress(state, proposer, reports, coordinators, sessions::isConnected);
+    workerCountAtElection = membership.getAllocatedNodes().size();
     logMaintenance =
         new LogMaintenance(
             loop,
@@ -172,6 +178,10 @@ final class Leader implements Sessions.WorkerListener, AutoCloseable {
     return sessions;
   }
 
+  MigrationProgress getMigrationProgress() {
+    return migrationProgress;
+  }
+
   Monitor getMonitor() {
     return monitor;
   }
@@ -194,6 +204,7 @@ final class Leader implements Sessions.WorkerListener, AutoCloseable {
 
   /** Reacts to an entry that has just been applied. */
   void onApplied(List<Command> commands, ClusterState.Changes changes) {
+    migrationProgress.recordCommands(commands);
     followDeployment();
     sessions.broadcast(changes);
     sessions.broadcastConnectors();
@@ -217,6 +228,9 @@ final class Leader implements Sessions.WorkerListener, AutoCloseable {
 
   StatusBuilder.LeaderView createView(boolean includesKeys) {
     var waits = new ArrayList<String>();
+    if (DataMigration.isActive()) {
+      waits.add(migrationProgress.describeWait());
+    }
     recovery.findStartupWait(createPolicy()).ifPresent(waits::add);
     waits.addAll(metadataRecovery.describeWaits());
     waits.addAll(detector.describeWaits());
@@ -353,6 +367,9 @@ final class Leader implements Sessions.WorkerListener, AutoCloseable {
     assignTasks();
     scaler.releaseWorkers();
     connectors.releaseAbandonedConnectors();
+    if (DataMigration.isActive()) {
+      migrationProgress.raiseLevelIfReady();
+    }
   }
 
   private void prepareFailover(Set<Incarnation> suspects) {
@@ -409,7 +426,7 @@ final class Leader implements Sessions.WorkerListener, AutoCloseable {
     var plannedMoves = new HashMap<>(plan.placement());
     plannedMoves.entrySet().removeAll(snapshot.placement().entrySet());
     arrivals.updateLimits();
-    if (config.keepsStandbys()) {
+    if (config.keepsStandbys() && !DataMigration.isActive()) {
       standbys.assignStandbys(plan, migrations::findTarget);
     }
     migrations.adoptPlacement(plannedMoves);
@@ -421,7 +438,7 @@ final class Leader implements Sessions.WorkerListener, AutoCloseable {
 
   private void recordEstimates(Proposer proposer) {
     Explanation explanation = plan.explanation();
-    if (explanation != null && explanation.requiredWorkerCount() > 0) {
+    if (explanation != null && explanation.requiredWorkerCount() > 0 && !DataMigration.isActive()) {
       proposer.propose(new Command.RecordRate(loop.getWallTimeMs(), explanation.inputRate()));
       proposer.propose(new Command.RecordCosts(explanation.costs().toUnitCosts()));
     }
@@ -473,8 +490,12 @@ final class Leader implements Sessions.WorkerListener, AutoCloseable {
   }
 
   private ScalingPolicy createPolicy() {
-    return config.createPolicy(
-        state.getFixedWorkerCount(), countRequiredWorkers(), provisioning.getExpectedDelay());
+    Integer fixedCount = state.getFixedWorkerCount();
+    if (fixedCount == null && DataMigration.isActive()) {
+      // A migration has no input, but the next engine starts with a backlog.
+      fixedCount = Math.max(config.minWorkers(), workerCountAtElection);
+    }
+    return config.createPolicy(fixedCount, countRequiredWorkers(), provisioning.getExpectedDelay());
   }
 
   /** A log needs two nodes. If every coordinator is a worker, both of them must be workers. */

@@ -1,6 +1,7 @@
 package dev.ebb.coordinator;
 
 import dev.ebb.api.compat.Revision;
+import dev.ebb.cluster.DataMigration;
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.Outcome;
@@ -88,6 +89,11 @@ final class OperatorService implements AutoCloseable {
   }
 
   private Command createCommand(OperatorRequest request) {
+    if (DataMigration.isActive()
+        && (request instanceof OperatorRequest.ChangeConnector
+            || request instanceof OperatorRequest.ConfigureTopic)) {
+      throw new IllegalArgumentException("connectors and topics cannot change during a migration");
+    }
     return switch (request) {
       case OperatorRequest.Scale(Integer workerCount) -> createScale(workerCount);
       case OperatorRequest.ResumeTask(String task, RecoveryOverride waiver) ->

@@ -1,5 +1,6 @@
 package dev.ebb.coordinator;
 
+import dev.ebb.cluster.DataMigration;
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.control.CallDescriptions;
@@ -93,7 +94,7 @@ final class StatusBuilder {
     return new ClusterStatus(
         leader == null ? null : leader.value(),
         view != null,
-        tasks.total() > 0 && tasks.running() + tasks.migrating() == tasks.total(),
+        !DataMigration.isActive() && tasks.total() > 0 && tasks.hasCompleteTotals(),
         pipeline,
         new ClusterStatus.FeatureLevels(
             state.getFeatureLevel(),
@@ -168,7 +169,8 @@ final class StatusBuilder {
             report,
             worker == null || worker.intervalNanos() == 0 ? 1 : worker.intervalNanos() / 1e9,
             Objects.requireNonNull(state.getDeployment()));
-        if (!report.detail().isEmpty()) {
+        if (!report.detail().isEmpty()
+            && !report.detail().startsWith(DataMigration.FINAL_CHECKPOINT_PREFIX)) {
           waits.add(route.task() + " on " + route.owner().node() + ": " + report.detail());
         }
       }

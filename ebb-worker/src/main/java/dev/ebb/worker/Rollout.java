@@ -1,5 +1,6 @@
 package dev.ebb.worker;
 
+import dev.ebb.cluster.DataMigration;
 import dev.ebb.cluster.Outcome;
 import dev.ebb.cluster.control.ControlPlane;
 import dev.ebb.cluster.io.AlignedTimer;
@@ -119,7 +120,9 @@ final class Rollout implements AutoCloseable {
   private void warmUpCandidate(Candidate next, LoadedPipeline loaded) {
     long deadlineNanos = loop.getNanoTime() + WARM_UP_TIMEOUT.toNanos();
     BooleanSupplier isCancelled = () -> isReplaced(next) || loop.getNanoTime() - deadlineNanos >= 0;
-    if (!isCancelled.getAsBoolean()) {
+    if (DataMigration.isActive()) {
+      reportLoad(next, null);
+    } else if (!isCancelled.getAsBoolean()) {
       awaitTrial(
           next,
           WarmUp.runCandidate(services, table.listTasks(), loaded, isCancelled),
@@ -205,7 +208,7 @@ final class Rollout implements AutoCloseable {
     List<Task> tasks = table.listTasks();
     tasks.stream()
         .filter(task -> task.getVersion() < version)
-        .limit(Math.ceilDiv(tasks.size(), MAX_STEP_COUNT))
+        .limit(Math.ceilDiv(tasks.size(), DataMigration.isActive() ? 1 : MAX_STEP_COUNT))
         .forEach(Task::upgradeVersion);
     versions.releaseVersionsBefore(
         tasks.stream().mapToInt(Task::getOldestNeededVersion).reduce(version, Math::min));

@@ -3,6 +3,7 @@ package dev.ebb.worker;
 import dev.ebb.api.compat.FeatureLevel;
 import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.Address;
+import dev.ebb.cluster.DataMigration;
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.background.BackgroundScheduler;
@@ -268,7 +269,7 @@ public final class Worker implements AutoCloseable {
             versions,
             environment.batchDecoder(),
             new ExternalValueCache(loop, environment.objectStore(), !environment.isWarmUp()),
-            !environment.isWarmUp(),
+            !environment.isWarmUp() && !DataMigration.isActive(),
             new OverdueCallRegistry(
                 loop, network, control.getSelf().getIncarnation(), this::findAddress),
             groupCommit,
@@ -323,8 +324,9 @@ public final class Worker implements AutoCloseable {
     return topicService.findLatestClientOutage();
   }
 
+  /** Event time must not count the duration of a migration as its inputs' idle time. */
   private boolean isIsolated() {
-    return isolation.isIsolated();
+    return isolation.isIsolated() || DataMigration.isActive();
   }
 
   /** An unallocated node has no tasks, and an incarnation never becomes one again. */

@@ -1,6 +1,7 @@
 package dev.ebb.cli.local;
 
 import dev.ebb.cluster.Address;
+import dev.ebb.cluster.DataMigration;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.system.ConfigurationException;
 import dev.ebb.cluster.system.FileOperations;
@@ -59,7 +60,8 @@ record ClusterDirectory(Path root) {
       FileOperations.writeAtomically(file, JsonMapper.shared().writeValueAsString(created));
     }
     Settings settings = JsonMapper.shared().readValue(file, Settings.class);
-    if (settings.version() != FORMAT_VERSION) {
+    // A later release may have prepared the directory for an earlier release's restored store.
+    if (settings.version() != FORMAT_VERSION && !DataMigration.isActive()) {
       throw new ConfigurationException(file + " has the unknown version " + settings.version());
     }
     var coordinators = new TreeMap<NodeId, Address>();

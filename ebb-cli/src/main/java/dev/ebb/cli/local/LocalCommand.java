@@ -18,16 +18,21 @@ import dev.ebb.cli.options.ScalingOptions.WorkerRange;
 import dev.ebb.cli.options.StoreOptions;
 import dev.ebb.cli.options.TaskOptions;
 import dev.ebb.cluster.Address;
+import dev.ebb.cluster.DataMigration;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.control.CoordinatorClient;
 import dev.ebb.cluster.control.CoordinatorList;
 import dev.ebb.cluster.io.ObjectStore;
+import dev.ebb.cluster.system.ConfigurationException;
 import dev.ebb.cluster.system.FileOperations;
 import dev.ebb.cluster.system.NettyEventLoop;
 import dev.ebb.cluster.system.NettyNetwork;
 import dev.ebb.coordinator.ClusterStatus;
+import dev.ebb.coordinator.history.MetadataStore;
 import dev.ebb.state.objects.DirectoryObjectStore;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -111,6 +116,10 @@ public final class LocalCommand implements Callable<Integer> {
     WorkerRange workers = scalingOptions.getWorkerRange(cpuCount);
     Ports.checkRange("--port", kafkaPort, 1);
     Ports.checkRange("--http-port", httpPort, 0);
+    if (DataMigration.isActive()) {
+      httpPort = 0; // To its clients, the cluster is stopped.
+      Thread.ofPlatform().name("parent").daemon().start(LocalCommand::exitAtEndOfInput);
+    }
     if (cpuSet != null) {
       cpuSet.checkAvailable();
     }
@@ -150,6 +159,10 @@ public final class LocalCommand implements Callable<Integer> {
       for (NodeId node : listInitialNodes(commands)) {
         supervisor.startNode(node);
       }
+      if (DataMigration.isActive()) {
+        awaitMigration(admin, supervisor, new MetadataStore(openStore(commands.directory())));
+        return;
+      }
       int version = awaitReady(admin, supervisor).pipeline().version();
       if (version > 1) {
         System.out.println(PipelineOptions.describeResumedVersion(version));
@@ -179,6 +192,44 @@ public final class LocalCommand implements Callable<Integer> {
         ? storeOptions.openStore()
         : new DirectoryObjectStore(
             FileOperations.createPrivateDirectory(directory.getStoreDirectory()));
+  }
+
+  private static void exitAtEndOfInput() {
+    try {
+      System.in.transferTo(OutputStream.nullOutputStream());
+    } catch (IOException failure) {
+      Failures.halt(failure);
+    }
+    System.exit(0);
+  }
+
+  private static void awaitMigration(AdminServer admin, Supervisor supervisor, MetadataStore store)
+      throws InterruptedException {
+    long noticeNanos = System.nanoTime() + NOTICE_INTERVAL.toNanos();
+    while (true) {
+      var failure = supervisor.getStartFailures().poll(READY_POLL_MS, TimeUnit.MILLISECONDS);
+      List<String> waits;
+      try {
+        if (store.isMigrated()) {
+          return;
+        }
+        waits = admin.fetchStatus().map(ClusterStatus::waits).orElse(List.of("there is no leader"));
+      } catch (IOException | UncheckedIOException e) {
+        waits = List.of(e.toString());
+      }
+      if (failure != null) {
+        throw failure;
+      }
+      for (String wait : waits) {
+        if (wait.startsWith(DataMigration.REFUSAL_PREFIX)) {
+          throw new ConfigurationException(wait);
+        }
+      }
+      if (System.nanoTime() - noticeNanos >= 0) {
+        noticeNanos += NOTICE_INTERVAL.toNanos();
+        System.err.println(String.join("; ", waits));
+      }
+    }
   }
 
   private static ClusterStatus awaitReady(AdminServer admin, Supervisor supervisor)

@@ -1,5 +1,8 @@
 package dev.ebb.cli.node;
 
+import dev.ebb.api.compat.FeatureLevel;
+import dev.ebb.api.compat.Revision;
+import dev.ebb.cluster.DataMigration;
 import dev.ebb.cluster.control.ControlPlane;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.ObjectStore;
@@ -23,6 +26,7 @@ import org.slf4j.LoggerFactory;
 final class FormUpgrader implements ControlPlane.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(FormUpgrader.class);
   private static final Duration RETRY_DELAY = Duration.ofSeconds(10);
+  private static final Duration LEVEL_POLL_INTERVAL = Duration.ofSeconds(1);
 
   private final EventLoop loop;
   private final ControlPlane control;
@@ -55,6 +59,10 @@ final class FormUpgrader implements ControlPlane.Listener {
       return;
     }
     hasStarted = true;
+    if (isAwaitingLevel()) {
+      retryLater();
+      return;
+    }
     loop.whenComplete(
         loop.offload(
             () ->
@@ -66,7 +74,8 @@ final class FormUpgrader implements ControlPlane.Listener {
             loop.whenSucceeded(
                 control.submit(proposal),
                 outcome -> {
-                  if (!outcome.isAccepted()) {
+                  // Each leader of a migration must learn of an obstacle.
+                  if (!outcome.isAccepted() || DataMigration.isActive()) {
                     retryLater();
                   }
                 }),
@@ -78,11 +87,15 @@ final class FormUpgrader implements ControlPlane.Listener {
 
   private void retryLater() {
     loop.schedule(
-        RETRY_DELAY,
+        isAwaitingLevel() ? LEVEL_POLL_INTERVAL : RETRY_DELAY,
         () -> {
           hasStarted = false;
           proposeIfResponsible();
         });
+  }
+
+  private static boolean isAwaitingLevel() {
+    return DataMigration.isActive() && FeatureLevel.getActive() != Revision.LATEST;
   }
 
   private boolean isFirstWorker() {

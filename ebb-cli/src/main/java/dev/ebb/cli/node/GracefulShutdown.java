@@ -1,6 +1,7 @@
 package dev.ebb.cli.node;
 
 import dev.ebb.cli.options.Failures;
+import dev.ebb.cluster.DataMigration;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
@@ -53,7 +54,7 @@ final class GracefulShutdown implements AutoCloseable {
   }
 
   private void leaveCluster(Supplier<CompletableFuture<Void>> departure, Duration timeout) {
-    if (cancelled.isDone()) {
+    if (cancelled.isDone() || DataMigration.isActive()) {
       return;
     }
     LOG.info("Draining before the shutdown, for at most {} s", timeout.toSeconds());

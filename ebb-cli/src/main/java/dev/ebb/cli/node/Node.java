@@ -2,6 +2,7 @@ package dev.ebb.cli.node;
 
 import dev.ebb.api.compat.Revision;
 import dev.ebb.cli.node.NodeOptions.Role;
+import dev.ebb.cluster.DataMigration;
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.Outcome;
 import dev.ebb.cluster.control.ControlMessage.Problem;
@@ -205,7 +206,7 @@ final class Node {
     controlPlane = client;
     diskWatchdog.findProblem().ifPresent(_ -> requestFencing());
     replica.startCollection(controlLoop, client);
-    if (bootstrapGateway != null) {
+    if (bootstrapGateway != null && !DataMigration.isActive()) {
       bootstrapGateway.serve(
           RoutingTopicService.createForBootstrap(controlLoop, client),
           options.getNodeId(),

@@ -4,6 +4,7 @@ import dev.ebb.admin.AdminServer;
 import dev.ebb.admin.AdminService;
 import dev.ebb.admin.UploadRoutes;
 import dev.ebb.admin.monitoring.MonitoringRoutes;
+import dev.ebb.backup.RestoredStore;
 import dev.ebb.cli.config.ConfigFile;
 import dev.ebb.cli.node.NodeOptions.Role;
 import dev.ebb.cli.options.DataDirectoryLock;
@@ -16,6 +17,7 @@ import dev.ebb.cli.options.StoreOptions;
 import dev.ebb.cli.options.TaskOptions;
 import dev.ebb.cli.provision.ProvisionerOptions;
 import dev.ebb.cluster.Address;
+import dev.ebb.cluster.DataMigration;
 import dev.ebb.cluster.control.ControlMessage;
 import dev.ebb.cluster.control.CoordinatorClient;
 import dev.ebb.cluster.io.Disk;
@@ -38,6 +40,7 @@ import dev.ebb.gateway.rpc.TopicClient;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -58,6 +61,7 @@ import picocli.CommandLine.Spec;
 public final class NodeCommand implements Callable<Integer> {
   private static final Logger LOG = LoggerFactory.getLogger(NodeCommand.class);
   private static final int DEFAULT_MAX_WORKERS = 16;
+  private static final Duration MIGRATION_POLL_INTERVAL = Duration.ofMillis(500);
 
   @Mixin private NodeOptions options = new NodeOptions();
   @Mixin private TaskOptions taskOptions = new TaskOptions();
@@ -91,6 +95,9 @@ public final class NodeCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     options.validate();
     Failures.haltOnUncaughtFailures();
+    if (DataMigration.isActive()) {
+      options.kafkaPort = 0; // To its clients, the cluster is stopped.
+    }
     ParentProcess parent = options.parent;
     if (parent != null) {
       return runWorkerProcess(parent);
@@ -98,10 +105,16 @@ public final class NodeCommand implements Callable<Integer> {
     try (var lock = DataDirectoryLock.acquire(options.dataDirectory);
         var shutdown = new GracefulShutdown()) {
       lock.startWatching(Failures::halt);
-      if (provisionerOptions.isSupervised()) {
+      if (provisionerOptions.isSupervised() || DataMigration.isActive()) {
         Thread.ofPlatform().name("supervisor").daemon().start(shutdown::exitAtEndOfInput);
       }
       Services services = runStartStep(this::startServices);
+      if (DataMigration.isActive() && !provisionerOptions.isSupervised()) {
+        Thread.ofPlatform()
+            .name("migration-end")
+            .daemon()
+            .start(() -> exitAfterMigration(services.store(), shutdown));
+      }
       AdminServer admin = runStartStep(() -> startHttpServer(services));
       return options.hasWorkerProcess()
           ? runParentProcess(services, admin.getUrl(), shutdown)
@@ -119,8 +132,13 @@ public final class NodeCommand implements Callable<Integer> {
         new CoordinatorProcess(ProcessHandle.current().pid(), services.network().getAddress());
     var worker =
         new WorkerProcess(listWorkerArguments(new ParentProcess(self, adminUrl, workerPort)));
-    worker.start();
+    if (!DataMigration.isActive()) {
+      worker.start();
+    }
     Coordinator coordinator = runStartStep(() -> startCoordinator(services));
+    if (DataMigration.isActive()) {
+      worker.start(); // The leader takes its join for the sign that the connectors are stored.
+    }
     CoordinatorClient.followLeader(
         services.replicaLoop(), services.network(), options.getCoordinators());
     shutdown.install(
@@ -271,14 +289,35 @@ public final class NodeCommand implements Callable<Integer> {
     monitor.observeCoordinator(coordinator);
     ControlMessage.View view =
         CoordinatorClient.fetchView(loop, network, options.getCoordinators()).join();
-    pipelineOptions.checkResumable(view, workers.max());
+    if (!DataMigration.isActive()) {
+      pipelineOptions.checkResumable(view, workers.max());
+    }
     identity.storeClusterId(view.clusterId());
+    if (DataMigration.isActive()) {
+      var finisher = new MigrationFinisher(coordinator, store);
+      finisher.storeConnectors(view.content().position(), options.dataDirectory);
+      finisher.start();
+    }
     // The store may hang, and a coordinator must run without it.
     Thread.ofPlatform()
         .name("store-check")
         .daemon()
         .start(() -> checkStore(store, view.clusterId()));
     return coordinator;
+  }
+
+  private static void exitAfterMigration(ObjectStore store, GracefulShutdown shutdown) {
+    while (true) {
+      try {
+        if (new MetadataStore(store).isMigrated()) {
+          shutdown.close();
+          System.exit(0);
+        }
+      } catch (IOException | UncheckedIOException failure) {
+        LOG.debug("Cannot read the metadata", failure);
+      }
+      LockSupport.parkNanos(MIGRATION_POLL_INTERVAL.toNanos());
+    }
   }
 
   /** Ends the process if {@code store} has the metadata of another cluster. */
@@ -305,6 +344,12 @@ public final class NodeCommand implements Callable<Integer> {
             "--data belongs to cluster "
                 + identity.getClusterId()
                 + ", but --store and --coordinators have no cluster");
+      };
+    }
+    if (DataMigration.isActive()
+        && (!store.isInitialized() || new RestoredStore(store).findSeed().isEmpty())) {
+      return () -> {
+        throw new ConfigurationException("--store and --coordinators have no cluster to migrate");
       };
     }
     return pipelineOptions.prepareSeed(store, maxWorkers);

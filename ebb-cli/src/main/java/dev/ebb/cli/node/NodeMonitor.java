@@ -2,6 +2,7 @@ package dev.ebb.cli.node;
 
 import dev.ebb.admin.monitoring.Observable;
 import dev.ebb.admin.monitoring.ProcessUsage;
+import dev.ebb.cluster.DataMigration;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.system.NettyNetwork;
 import dev.ebb.coordinator.ClusterOverview;
@@ -55,6 +56,9 @@ final class NodeMonitor implements Observable {
 
   @Override
   public CompletableFuture<Optional<String>> findReadinessProblem() {
+    if (DataMigration.isActive()) {
+      return CompletableFuture.completedFuture(Optional.of("the data is being migrated"));
+    }
     return findVotingProblem()
         .thenCombine(findMembershipProblem(), (voting, membership) -> voting.or(() -> membership))
         .thenApply(problem -> problem.map(reason -> findVersionMismatch().orElse(reason)));

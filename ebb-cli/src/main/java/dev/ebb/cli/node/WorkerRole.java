@@ -5,6 +5,7 @@ import dev.ebb.cli.options.Failures;
 import dev.ebb.cli.options.TaskOptions;
 import dev.ebb.cli.warmup.WarmUpRun;
 import dev.ebb.cluster.Address;
+import dev.ebb.cluster.DataMigration;
 import dev.ebb.cluster.control.ControlMessage;
 import dev.ebb.cluster.control.ControlPlane;
 import dev.ebb.cluster.control.CoordinatorClient;
@@ -187,8 +188,16 @@ final class WorkerRole {
   /** Starts the worker of one incarnation, and serves its topics. Call it on the loop. */
   Worker startWorker(ControlPlane controlPlane) {
     var worker =
-        new Worker(environment, controlPlane, Objects.requireNonNull(versions), warmUpRunner);
+        new Worker(
+            environment,
+            controlPlane,
+            Objects.requireNonNull(versions),
+            DataMigration.isActive() ? null : warmUpRunner);
     warmUpRunner = null;
+    FormUpgrader.start(environment, controlPlane, options.dataDirectory.resolve("form-upgrade"));
+    if (DataMigration.isActive()) {
+      return worker;
+    }
     gateway.serve(
         worker.getTopicService(),
         options.getNodeId(),
@@ -203,7 +212,6 @@ final class WorkerRole {
             topicClient,
             new ContentStore(environment.objectStore()),
             connectorDirectory));
-    FormUpgrader.start(environment, controlPlane, options.dataDirectory.resolve("form-upgrade"));
     return worker;
   }
 }

@@ -1,5 +1,6 @@
 package dev.ebb.cli.options;
 
+import dev.ebb.cluster.DataMigration;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -18,6 +19,9 @@ public final class JavaCommand {
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
     command.addAll(extraJvmOptions);
+    if (DataMigration.isActive()) {
+      command.add("-D" + DataMigration.PROPERTY + "=true");
+    }
     command.addAll(List.of("-cp", System.getProperty("java.class.path"), MAIN_CLASS, "node"));
     return command;
   }

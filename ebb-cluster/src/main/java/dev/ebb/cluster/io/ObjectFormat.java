@@ -36,10 +36,19 @@ public final class ObjectFormat<T> {
   }
 
   public byte[] encode(T value) {
-    var encoder = new Encoder();
     int version = codec.getWrittenVersion();
-    encoder.writeInt(version);
-    codec.getCodec(version).encode(value, encoder);
+    return encode(version, version, value);
+  }
+
+  /** Like {@link #encode(Object)}, but names the format {@code storedVersion}. */
+  public byte[] encodeAs(int storedVersion, T value) {
+    return encode(storedVersion, codec.getWrittenVersion(), value);
+  }
+
+  private byte[] encode(int storedVersion, int contentVersion, T value) {
+    var encoder = new Encoder();
+    encoder.writeInt(storedVersion);
+    codec.getCodec(contentVersion).encode(value, encoder);
     encoder.writeInt(computeChecksum(encoder.getArray(), encoder.getSize()));
     return encoder.toByteArray();
   }

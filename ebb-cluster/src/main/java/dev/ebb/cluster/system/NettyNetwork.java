@@ -2,6 +2,7 @@ package dev.ebb.cluster.system;
 
 import dev.ebb.api.codec.DecodingException;
 import dev.ebb.cluster.Address;
+import dev.ebb.cluster.DataMigration;
 import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.Connection;
 import dev.ebb.cluster.io.EventLoop;
@@ -279,7 +280,11 @@ public final class NettyNetwork implements Network, AutoCloseable {
   }
 
   private static String createGreeting(Protocol<?> protocol) {
-    return "ebb/2 " + protocol.name() + "/" + protocol.version();
+    // A node that serves clients must not take part in a migration.
+    return (DataMigration.isActive() ? "ebb/2 migration " : "ebb/2 ")
+        + protocol.name()
+        + "/"
+        + protocol.version();
   }
 
   private static ChannelInitializer<Channel> createInitializer(Consumer<Channel> setup) {

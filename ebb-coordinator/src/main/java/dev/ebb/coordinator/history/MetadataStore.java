@@ -1,14 +1,24 @@
 package dev.ebb.coordinator.history;
 
+import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.codec.Decoder;
+import dev.ebb.api.compat.Revision;
+import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.io.ObjectFormat;
 import dev.ebb.cluster.io.ObjectStore;
 import dev.ebb.cluster.metadata.HistoryPosition;
+import dev.ebb.cluster.metadata.Ownership;
 import dev.ebb.coordinator.state.ClusterState;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HexFormat;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.SortedMap;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /** The latest snapshot of the metadata, in one object that leaders overwrite. Calls block. */
@@ -23,6 +33,11 @@ public record MetadataStore(ObjectStore objectStore) {
 
   private static final ObjectFormat<Content> FORMAT =
       new ObjectFormat<>("the metadata snapshot", 1, Content.class);
+
+  /** The format version of migrated metadata, whose content has the format of level 5. */
+  private static final int MIGRATED_VERSION = 0;
+
+  private static final int LAST_UNMIGRATED_VERSION = 2;
 
   /**
    * The object's content.
@@ -58,6 +73,52 @@ public record MetadataStore(ObjectStore objectStore) {
     return objectStore.isInitialized()
         ? readLatest().map(latest -> latest.content().position().clusterId())
         : Optional.empty();
+  }
+
+  /** Returns whether a migration has finished, so that only a later release can read the store. */
+  public boolean isMigrated() throws IOException {
+    var header = ByteBuffer.allocate(Integer.BYTES);
+    try {
+      objectStore.read(NAME, header, 0);
+    } catch (NoSuchFileException _) {
+      return false;
+    }
+    int version = new Decoder(Bytes.wrap(header.array())).readInt();
+    return version == MIGRATED_VERSION || version > LAST_UNMIGRATED_VERSION;
+  }
+
+  /**
+   * Finishes a migration, by one conditional write. The running cluster deletes only what an
+   * uploaded snapshot omits, and can upload none afterwards, so {@code checkpoints} stay.
+   *
+   * @return false if the stored snapshot has other checkpoints, or was replaced meanwhile
+   */
+  public boolean tryCommitMigration(SortedMap<TaskId, String> checkpoints) throws IOException {
+    Stored stored = readLatest().orElse(null);
+    if (stored == null || stored.etag() == null || stored.content().lostPosition() != null) {
+      return false;
+    }
+    ClusterState state = ClusterState.fromSnapshot(stored.content().snapshot());
+    if (state.getFeatureLevel() != Revision.LATEST.getNumber()
+        || state.getDeploymentState().getCandidate() != null
+        || state.getDeploymentState().getOutdatedTaskCount() > 0
+        || state.getOwnerships().getRecords().size() != checkpoints.size()) {
+      return false;
+    }
+    for (Ownership record : state.getOwnerships().getRecords()) {
+      if (!Objects.equals(record.checkpoint(), checkpoints.get(record.task()))) {
+        return false;
+      }
+    }
+    ClusterState migrated = state.withoutLogs(ThreadLocalRandom.current().nextLong());
+    var content =
+        new Content(
+            migrated.getPosition(),
+            null,
+            stored.content().timeMs(),
+            migrated.createSnapshotWithoutCredentials());
+    byte[] object = FORMAT.encodeAs(MIGRATED_VERSION, content);
+    return objectStore.putIfMatch(NAME, object, stored.etag()).isPresent();
   }
 
   public boolean hasCluster() throws IOException {

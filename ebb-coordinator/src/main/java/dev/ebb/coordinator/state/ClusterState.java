@@ -27,11 +27,15 @@ import dev.ebb.cluster.metadata.Member;
 import dev.ebb.cluster.metadata.Ownership;
 import dev.ebb.cluster.metadata.RecoveryStep;
 import dev.ebb.cluster.metadata.Segment;
+import dev.ebb.cluster.metadata.TaskFaults;
 import dev.ebb.cluster.metadata.compat.MetadataDecoders;
 import dev.ebb.log.LogDirectory;
 import dev.ebb.planner.RateHistory;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -153,6 +157,66 @@ public final class ClusterState {
   /** Restores the result of {@link #createSnapshot}. */
   public static ClusterState fromSnapshot(byte[] snapshot) {
     return new ClusterState(SNAPSHOT_CODEC.fromByteArray(snapshot));
+  }
+
+  /**
+   * Turns the state into one that needs no log: each task has only its checkpoint, and a fenced
+   * owner whose log is sealed and empty. As after a recovery, the numbers that the running cluster
+   * may still use are skipped.
+   */
+  public ClusterState withoutLogs(long termId) {
+    recovery.beginRecovery(version, /* snapshotTimeMs= */ 0, /* origin= */ null);
+    terms.beginTerm(termId, version + 1);
+    long firstVersion = recovery.getFirstVersion();
+    var records = new ArrayList<Ownership>();
+    var emptyLogs = new LinkedHashSet<LogMetadata>();
+    for (Ownership record : ownerships.getRecords()) {
+      Incarnation owner = Objects.requireNonNull(record.owner());
+      emptyLogs.add(new LogMetadata(owner, 0, 0, 0, 0, List.of()));
+      records.add(
+          new Ownership(
+              record.task(),
+              record.epoch() + RecoveryState.SKIPPED_NUMBER_COUNT,
+              owner,
+              record.checkpoint(),
+              List.of(new LogRange(owner, 0, LogRange.OPEN)),
+              TaskFaults.NONE));
+    }
+    Membership.Snapshot members = membership.createSnapshot();
+    return new ClusterState(
+        new Snapshot(
+            firstVersion,
+            terms.createSnapshot(),
+            clusterId,
+            new DeploymentState.Snapshot(getDeployment(), null, null, List.of(), List.of()),
+            new Membership.Snapshot(
+                members.members(),
+                members.allocatedNodes(),
+                members.releasedNodes(),
+                List.of(),
+                /* uploadedNodes= */ List.of()),
+            List.copyOf(emptyLogs),
+            new OwnershipTable.Snapshot(records, ownerships.getTransferCount()),
+            catalog.createSnapshot(),
+            fixedWorkerCount,
+            usage,
+            rateHistory,
+            costs,
+            retentionClock,
+            catalog.getRenumbering(),
+            new RecoveryProgress(
+                RecoveryProgress.Stage.FINISHED,
+                version,
+                firstVersion,
+                0,
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of(),
+                null),
+            List.of(),
+            featureLevel,
+            List.of()));
   }
 
   public byte[] createSnapshot() {

@@ -21,7 +21,7 @@ public final class RecoveryState {
   /**
    * Epochs name objects and generations name producers, so those of the lost history are skipped.
    */
-  private static final int SKIPPED_NUMBER_COUNT = 1000;
+  static final int SKIPPED_NUMBER_COUNT = 1000;
 
   /** More commands than the lost history can have had after the snapshot. */
   private static final long VERSION_GAP = 1L << 32;

@@ -649,12 +649,17 @@ public final class ChainExecutor {
     return chain.output.getBlockVersion();
   }
 
-  /** Returns a time before which a block without inputs has nothing to do. */
-  public long getWakeupTimeMs() {
-    if (hasUnfinishedWork()
+  /** Returns whether a block without inputs has work that does not depend on the time. */
+  public boolean needsBlock() {
+    return hasUnfinishedWork()
         || abandonedRecords.mayHaveRecords()
         || combineStages.hasUnrestoredBuffers()
-        || (chain.upgrade != null && chain.upgrade.hasWork())) {
+        || (chain.upgrade != null && chain.upgrade.hasWork());
+  }
+
+  /** Returns a time before which a block without inputs has nothing to do. */
+  public long getWakeupTimeMs() {
+    if (needsBlock()) {
       return 0;
     }
     long expiryTimeMs = chain.expiry == null ? Long.MAX_VALUE : chain.expiry.getWakeupTimeMs();

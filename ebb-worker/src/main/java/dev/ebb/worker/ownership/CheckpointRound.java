@@ -1,5 +1,6 @@
 package dev.ebb.worker.ownership;
 
+import dev.ebb.cluster.DataMigration;
 import dev.ebb.cluster.io.ObjectRange;
 import dev.ebb.cluster.metadata.Command;
 import dev.ebb.state.StoredState;
@@ -103,7 +104,9 @@ final class CheckpointRound {
     if (!flushingTasks.remove(checkpointer.getOwnedTask())) {
       return;
     }
-    var manifest = new Manifest(participant.capture.snapshot(), state.runs(), state.workingSet());
+    // The next engine need not know the format of a working set, which is only a hint.
+    List<ObjectRange> workingSet = DataMigration.isActive() ? List.of() : state.workingSet();
+    var manifest = new Manifest(participant.capture.snapshot(), state.runs(), workingSet);
     ObjectRange location = bundle.appendBytes(manifest.encode());
     Command.CommitCheckpoint command =
         participant.capture.command().withCheckpoint(location.toString());

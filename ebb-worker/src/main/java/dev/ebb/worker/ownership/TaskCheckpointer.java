@@ -35,6 +35,7 @@ final class TaskCheckpointer {
   private long committedLogIndex = -1;
   private int collectedEpoch;
   private int capturedVersion;
+  private boolean isCaptureFinal;
   private @Nullable Consumer<String> commitListener;
 
   TaskCheckpointer(OwnedTask owned, WorkerServices worker) {
@@ -49,7 +50,7 @@ final class TaskCheckpointer {
   }
 
   boolean canStart() {
-    return !owned.isLocked() && canCapture();
+    return !owned.isLocked() && canCapture() && !task.hasFinalCheckpoint();
   }
 
   boolean canCapture() {
@@ -62,6 +63,7 @@ final class TaskCheckpointer {
    */
   boolean isUrgent() {
     return task.isAwaitingCheckpoint()
+        || task.isReadyForFinalCheckpoint()
         || task.getStore().getUploadBacklog() != UploadBacklog.LOW
         || task.getVersion() != capturedVersion
         || (needsEarlierLog() && getReplayNanos() > MAX_REPLAY_NANOS);
@@ -84,6 +86,7 @@ final class TaskCheckpointer {
 
   /** Call it between blocks, with the task's lock. */
   Capture captureTask(Predicate<String> isSparse) {
+    isCaptureFinal = task.isReadyForFinalCheckpoint();
     TaskSnapshot snapshot = task.takeSnapshot();
     task.getChangelogRecorder().onCheckpointCaptured(snapshot);
     capturedVersion = task.getVersion();
@@ -104,6 +107,7 @@ final class TaskCheckpointer {
             capturedVersion,
             task.hasPendingFault()),
         hasAdvanced(snapshot)
+            || isCaptureFinal
             || commitListener != null
             || task.getStore().hasChanges()
             || Optional.ofNullable(parent)
@@ -134,6 +138,7 @@ final class TaskCheckpointer {
   void recordManifest(String name, Manifest manifest, int epoch) {
     committedBlockNumber = manifest.snapshot().nextBlockNumber();
     task.markCheckpointed(committedBlockNumber);
+    task.setFinalCheckpoint(isCaptureFinal ? name : null);
     committedFirstUnprocessedNumber = manifest.snapshot().getFirstUnprocessedBlockNumber();
     task.getChangelogRecorder().onCheckpointCommitted(manifest.snapshot());
     collectGarbage(name, manifest, epoch);

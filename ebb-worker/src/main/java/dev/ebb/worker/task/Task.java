@@ -1,5 +1,7 @@
 package dev.ebb.worker.task;
 
+import dev.ebb.api.compat.Revision;
+import dev.ebb.cluster.DataMigration;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.control.TaskReport;
 import dev.ebb.cluster.metadata.FailedRecord;
@@ -87,6 +89,10 @@ public final class Task implements AdmittingTask {
   private @Nullable TaskReport idleReport;
   private long executorWakeupTimeMs;
   private long reportedExecutionNanos;
+  private boolean hasRunLatestRevision;
+
+  /** The latest checkpoint, if it was captured while {@link #isReadyForFinalCheckpoint}. */
+  private @Nullable String finalCheckpoint;
 
   /** Creates a task that expects the rest of its log through {@link #getReplay}. */
   public Task(TaskId id, TaskServices services, TaskStore store, TaskSnapshot snapshot) {
@@ -413,6 +419,7 @@ public final class Task implements AdmittingTask {
 
   private void sleepIfIdle(long nowMs) {
     if (isRunning()
+        && !DataMigration.isActive()
         && inbox.peekUnprocessed() == null
         && !admission.hasUnfinishedWork()
         && binding.getVersion() == getVersion()
@@ -504,6 +511,37 @@ public final class Task implements AdmittingTask {
   /** Returns whether a committed checkpoint holds every input that the task has admitted. */
   public boolean isCheckpointed() {
     return checkpointedBlockNumber == inbox.getNextBlockNumber();
+  }
+
+  /** Returns whether a {@link DataMigration} has nothing left to do until the next slice. */
+  public boolean isReadyForFinalCheckpoint() {
+    return DataMigration.isActive()
+        && isRunning()
+        && !spill.isActive()
+        && inbox.peekUnprocessed() == null
+        && outbox.getSizeBytes() == 0
+        && hasRunLatestRevision
+        && getVersion() == services.versions().getLayout().version()
+        && !needsBlockForMigration();
+  }
+
+  /** Call it after {@link #markCheckpointed}. {@code name} is null unless that one is final. */
+  public void setFinalCheckpoint(@Nullable String name) {
+    finalCheckpoint = name;
+    idleReport = null;
+  }
+
+  public boolean hasFinalCheckpoint() {
+    return finalCheckpoint != null && isCheckpointed() && isReadyForFinalCheckpoint();
+  }
+
+  /** Timers and watermarks wait for the next engine, since they can cause blocks without end. */
+  private boolean needsBlockForMigration() {
+    return binding.getVersion() != getVersion()
+        || (!hasRunLatestRevision && Revision.getCurrent() == Revision.LATEST)
+        || admission.hasUnfinishedWork()
+        || binding.getExecutor().needsBlock()
+        || rowRequests.hasInputs(getVersion());
   }
 
   /** See {@link StallTracker#watchPreviousOwners}. */
@@ -638,6 +676,9 @@ public final class Task implements AdmittingTask {
   }
 
   private String describeDelay() {
+    if (hasFinalCheckpoint()) {
+      return DataMigration.FINAL_CHECKPOINT_PREFIX + finalCheckpoint;
+    }
     if (isRunning() && binding.isRewritingState()) {
       return "it is converting the keys that an earlier release has stored";
     }
@@ -649,6 +690,9 @@ public final class Task implements AdmittingTask {
   private boolean needsEmptyBlock(long taskTimeMs) {
     if (admission.hasQueuedOutputs() && outbox.blocksIngress()) {
       return false;
+    }
+    if (DataMigration.isActive()) {
+      return needsBlockForMigration();
     }
     executorWakeupTimeMs = execution.getWakeupTimeMs();
     return executorWakeupTimeMs <= taskTimeMs
@@ -795,6 +839,7 @@ public final class Task implements AdmittingTask {
     tracksProducers = expected != null || executor.tracksProducers();
     admission.setPendingWork(executor.hasQueuedOutputs(), executor.hasUnfinishedWork());
     if (expected == null) {
+      hasRunLatestRevision = executor.getRevision() == Revision.LATEST;
       if (outputVersion != binding.getVersion()) {
         changelog.endSeries(); // The log has only the version that ran the block.
       }
