@@ -1,9 +1,10 @@
 package dev.ebb.datapath;
 
 import dev.ebb.api.Message;
-import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
+import dev.ebb.cluster.Incarnation;
+import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.gateway.batch.KafkaBatchDecoder;
 import dev.ebb.runtime.graph.Topology;
@@ -17,13 +18,15 @@ import dev.ebb.state.engine.StateEngine;
 import dev.ebb.worker.format.Block;
 import dev.ebb.worker.format.Input;
 import dev.ebb.worker.format.SliceCodec;
+import dev.ebb.worker.format.TaskSnapshot;
 import dev.ebb.worker.input.BlockReader;
+import dev.ebb.worker.output.Channel;
+import dev.ebb.worker.output.Outbox;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
-import java.util.stream.IntStream;
 
 /**
  * Runs blocks through a pipeline's chains, and packs their parsed records and their handoffs as a
@@ -31,6 +34,7 @@ import java.util.stream.IntStream;
  */
 final class LocalTasks implements ChainOutput {
   private static final int TASKS_PER_LATER_CHAIN = 3;
+  private static final Incarnation PEER = new Incarnation(new NodeId(1), 0);
 
   private final Topology topology;
   private final StateEngine engine;
@@ -39,9 +43,10 @@ final class LocalTasks implements ChainOutput {
   private final Map<TaskId, ChainExecutor> executors = new HashMap<>();
   private final Map<TaskId, List<Input.Slice>> frames = new HashMap<>();
 
-  /** The current block's handoffs, by target chain and shard. */
-  private final Encoder[][] channels;
-
+  private final Map<TaskId, Outbox> outboxes = new HashMap<>();
+  private final List<Channel> readyChannels = new ArrayList<>();
+  private final int chainCount;
+  private Outbox outbox;
   private long blockNumber;
 
   /** {@code sink} gets each output with its topic. */
@@ -50,20 +55,15 @@ final class LocalTasks implements ChainOutput {
     this.topology = topology;
     this.engine = engine;
     this.sink = sink;
-    channels =
-        IntStream.range(0, chainCount)
-            .mapToObj(
-                chain ->
-                    IntStream.range(0, topology.getShardCount(chain))
-                        .mapToObj(_ -> new Encoder())
-                        .toArray(Encoder[]::new))
-            .toArray(Encoder[][]::new);
+    this.chainCount = chainCount;
+    outbox = getOutbox(new TaskId(0, 0));
   }
 
   void runBlock(TaskId task, List<? extends Input> inputs, long timeMs) {
     ChainExecutor executor = executors.computeIfAbsent(task, this::createExecutor);
-    var reader =
-        new BlockReader(new Block(blockNumber++, timeMs, List.copyOf(inputs)), batchDecoder);
+    outbox = getOutbox(task);
+    var block = new Block(blockNumber++, timeMs, List.copyOf(inputs));
+    var reader = new BlockReader(block, batchDecoder);
     reader.beginBlock(executor);
     ParsePrefix prefix = executor.findParsePrefix();
     if (prefix != null) {
@@ -78,12 +78,13 @@ final class LocalTasks implements ChainOutput {
       prefix.finishRecording();
     }
     executor.finishBlock();
-    sendSlices(task, timeMs);
+    outbox.finishBlock(block, topology.getVersion()).releaseSlices();
+    sendSlices();
   }
 
   /** Runs one block in each task of the later chains, on the frame that it has been sent. */
   void runLaterChains(long timeMs) {
-    for (int chain = 1; chain < channels.length; chain++) {
+    for (int chain = 1; chain < chainCount; chain++) {
       for (int shard = 0; shard < TASKS_PER_LATER_CHAIN; shard++) {
         var task = new TaskId(chain, shard);
         var frame = new Encoder(64 << 10);
@@ -96,18 +97,12 @@ final class LocalTasks implements ChainOutput {
 
   @Override
   public void appendHandoff(int targetChain, int targetShard, Encoder record) {
-    channels[targetChain][targetShard].writeBytes(record.asBytes());
+    outbox.append(targetChain, targetShard, record);
   }
 
   @Override
   public void appendHandoffs(HandoffBuffer handoffs) {
-    byte[] array = handoffs.getContent().array();
-    for (int index = 0, offset = 0; index < handoffs.getRecordCount(); index++) {
-      int length = handoffs.getLength(index);
-      channels[handoffs.getTargetChain(index)][handoffs.getTargetShard(index)].writeBytes(
-          new Bytes(array, offset, length));
-      offset += length;
-    }
+    outbox.appendAll(handoffs);
   }
 
   @Override
@@ -115,21 +110,32 @@ final class LocalTasks implements ChainOutput {
     sink.accept(topic, Message.CODEC.fromByteArray(message.toByteArray()));
   }
 
-  private void sendSlices(TaskId source, long timeMs) {
-    for (int chain = 1; chain < channels.length; chain++) {
-      for (int shard = 0; shard < channels[chain].length; shard++) {
-        Encoder channel = channels[chain][shard];
-        if (channel.getSize() > 0) {
-          Bytes payload = Bytes.wrap(channel.toByteArray());
-          var target = new TaskId(chain, shard);
-          frames
-              .computeIfAbsent(
-                  new TaskId(chain, shard % TASKS_PER_LATER_CHAIN), _ -> new ArrayList<>())
-              .add(new Input.Slice(source, target, blockNumber, 1, 1, timeMs, payload));
-          channel.clear();
-        }
-      }
+  private void sendSlices() {
+    for (Channel channel : readyChannels) {
+      TaskId target = channel.getTarget();
+      List<Input.Slice> frame =
+          frames.computeIfAbsent(
+              new TaskId(target.chain(), target.shard() % TASKS_PER_LATER_CHAIN),
+              _ -> new ArrayList<>());
+      channel.transmit(PEER, 0, (_, slice, _) -> frame.add(slice));
+      channel.onAcknowledged(frame.getLast().sequence());
+      channel.dequeueIfIdle();
     }
+    readyChannels.clear();
+  }
+
+  private Outbox getOutbox(TaskId task) {
+    return outboxes.computeIfAbsent(
+        task,
+        _ ->
+            new Outbox(
+                Runnable::run,
+                task,
+                topology.layout(),
+                TaskSnapshot.EMPTY,
+                () -> Long.MAX_VALUE,
+                readyChannels::add,
+                () -> {}));
   }
 
   private ChainExecutor createExecutor(TaskId task) {

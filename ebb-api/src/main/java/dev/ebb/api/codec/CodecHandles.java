@@ -43,6 +43,8 @@ record CodecHandles(
     @Nullable Codec<?> deriveRowCodec(Schema schema);
 
     Codec<?> getDryCodec();
+
+    CellCodec getCellCodec();
   }
 
   /** Every task asks for these, and the JVM would compile a class of each task's own again. */
@@ -51,11 +53,13 @@ record CodecHandles(
     private final Class<?> type;
     private final Map<Schema, Codec<?>> rowCodecsBySchema = new ConcurrentHashMap<>();
     private final Lazy<Codec<?>> dryCodec;
+    private final Lazy<CellCodec> cellCodec;
 
     Variants(CodecHandles handles, Class<?> type) {
       this.handles = handles;
       this.type = type;
       dryCodec = new Lazy<>(() -> handles.withWriter(handles.dryWriter.get()).compile(type));
+      cellCodec = new Lazy<>(() -> CellHandles.ofShape(handles.shape, type).compile(type));
     }
 
     @Override
@@ -71,6 +75,11 @@ record CodecHandles(
     @Override
     public CodecShape getShape() {
       return handles.shape;
+    }
+
+    @Override
+    public CellCodec getCellCodec() {
+      return cellCodec.get();
     }
 
     private @Nullable Codec<?> compileRowCodec(Schema schema) {
@@ -103,6 +112,12 @@ record CodecHandles(
         .convertTo(type);
   }
 
+  /** Returns handles from which no other form is derived. */
+  static CodecHandles ofOpaque(MethodHandle writer, MethodHandle reader) {
+    return new CodecHandles(
+        new CodecShape.Opaque(), writer, reader, Schema.Opaque::new, _ -> null, () -> writer);
+  }
+
   /** Returns the writer with which a {@link DryRun} counts a primitive. */
   static MethodHandle createSkipper(Class<?> primitive) {
     return MethodHandles.dropArguments(
@@ -128,9 +143,6 @@ record CodecHandles(
       List<CodecHandles> components,
       List<Integer> order) {
     Class<?> type = constructor.type().returnType();
-    // filterArguments applies its filters from left to right, which is the order of the encoding.
-    MethodHandle[] readers =
-        order.stream().map(index -> components.get(index).reader).toArray(MethodHandle[]::new);
     MethodHandle reorderedConstructor =
         MethodHandles.permuteArguments(
             constructor,
@@ -138,10 +150,9 @@ record CodecHandles(
                 type, order.stream().<Class<?>>map(constructor.type()::parameterType).toList()),
             IntStream.range(0, order.size()).map(order::indexOf).toArray());
     MethodHandle reader =
-        MethodHandles.permuteArguments(
-            MethodHandles.filterArguments(reorderedConstructor, 0, readers),
-            methodType(type, Decoder.class),
-            new int[readers.length]);
+        joinReaders(
+            reorderedConstructor,
+            order.stream().map(index -> components.get(index).reader).toList());
     return new CodecHandles(
         new CodecShape.OfRecord(
             constructor, accessors, components.stream().map(CodecHandles::shape).toList()),
@@ -164,6 +175,15 @@ record CodecHandles(
           return ofRecord(constructor, accessors, rowComponents, RowLayout.orderFields(schema));
         },
         () -> joinWriters(type, accessors, order, index -> components.get(index).dryWriter.get()));
+  }
+
+  /** Runs {@code readers} in order, and passes their results to {@code constructor}. */
+  static MethodHandle joinReaders(MethodHandle constructor, List<MethodHandle> readers) {
+    // filterArguments applies its filters from left to right.
+    return MethodHandles.permuteArguments(
+        MethodHandles.filterArguments(constructor, 0, readers.toArray(MethodHandle[]::new)),
+        methodType(constructor.type().returnType(), Decoder.class),
+        new int[readers.size()]);
   }
 
   private static MethodHandle joinWriters(

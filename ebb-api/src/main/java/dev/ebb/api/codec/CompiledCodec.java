@@ -34,6 +34,11 @@ final class CompiledCodec implements Codec<Object>, CodecHandles.Compiled {
   }
 
   @Override
+  public CellCodec getCellCodec() {
+    return VARIANTS.getCellCodec();
+  }
+
+  @Override
   public Schema getSchema() {
     return (Schema) SCHEMA.get();
   }

@@ -140,14 +140,6 @@ final class PlainClassContent implements ObjectCodec.Content {
                 Decoder.class)
             .bindTo(classFields);
     MethodHandle reader = MethodHandles.foldArguments(filler, creator);
-    return FunctionCodec.eraseType(
-        new CodecHandles(
-                new CodecShape.Opaque(),
-                writer,
-                reader,
-                Schema.Opaque::new,
-                _ -> null,
-                () -> writer)
-            .compile(type));
+    return FunctionCodec.eraseType(CodecHandles.ofOpaque(writer, reader).compile(type));
   }
 }

@@ -137,7 +137,7 @@ final class Primitives {
     return checkRange(decoder.readVarLong(), 0, tagCount - 1, description);
   }
 
-  private static int checkRange(long value, int minimum, int maximum, String description) {
+  static int checkRange(long value, int minimum, int maximum, String description) {
     if (value < minimum || value > maximum) {
       throw new DecodingException(
           description + " is " + value + ", outside the range " + minimum + " to " + maximum);

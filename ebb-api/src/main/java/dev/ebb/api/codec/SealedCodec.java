@@ -31,13 +31,18 @@ final class SealedCodec implements Codec<Object> {
     return dryCodec.get();
   }
 
-  @Override
-  public void encode(Object value, Encoder encoder) {
+  int selectTag(Object value) {
     int tag = 0;
     // The last subtype's codec rejects a value of no subtype.
     while (tag < subtypes.length - 1 && !subtypes[tag].type.isInstance(value)) {
       tag++;
     }
+    return tag;
+  }
+
+  @Override
+  public void encode(Object value, Encoder encoder) {
+    int tag = selectTag(value);
     Primitives.writeTag(tag, encoder);
     subtypes[tag].codec.get().encode(value, encoder);
   }

@@ -4,8 +4,7 @@ import java.util.List;
 
 /** Like {@link SealedCodec}, for variants that may extend each other, or not cover all values. */
 record SubclassCodec(String path, List<SealedCodec.Subtype> variants) implements Codec<Object> {
-  @Override
-  public void encode(Object value, Encoder encoder) {
+  int selectTag(Object value) {
     int tag = -1;
     for (int index = 0; index < variants.size(); index++) {
       Class<?> candidate = variants.get(index).type();
@@ -18,6 +17,12 @@ record SubclassCodec(String path, List<SealedCodec.Subtype> variants) implements
       throw new UnsupportedTypeException(
           path, value.getClass().getName() + " is not among the declared subtypes");
     }
+    return tag;
+  }
+
+  @Override
+  public void encode(Object value, Encoder encoder) {
+    int tag = selectTag(value);
     Primitives.writeTag(tag, encoder);
     variants.get(tag).codec().get().encode(value, encoder);
   }

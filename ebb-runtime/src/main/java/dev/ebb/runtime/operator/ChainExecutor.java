@@ -4,7 +4,6 @@ import dev.ebb.api.Message;
 import dev.ebb.api.Stage;
 import dev.ebb.api.TableFunction;
 import dev.ebb.api.codec.Bytes;
-import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.DecodingException;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.control.Counters;
@@ -49,14 +48,13 @@ public final class ChainExecutor {
   private final ChainContext chain;
   private final Operator[] operators;
   private final Map<Integer, Operator> operatorsByStage;
-  private final @Nullable HandoffReader[] readersByLink;
+  private final HandoffInputs handoffInputs;
   private final List<Partitioner> routers = new ArrayList<>();
   private final DeadLetterReplayer replayer;
   private final AbandonedRecords abandonedRecords;
   private final List<AsyncOperator> asyncOperators;
   private final boolean isSource;
   private final @Nullable ParsePrefix prefix;
-  private final Decoder decoder;
   private final CombineStages combineStages;
   private final CounterTable counters;
   private final HeldRecordSizes heldRecordSizes;
@@ -65,7 +63,6 @@ public final class ChainExecutor {
   /** The operators that wait in mid-batch for the later ones to take their outputs, ascending. */
   private final IntArrayList pausedIndexes = new IntArrayList();
 
-  private @Nullable HandoffReader lastReader;
   private boolean isLoaded;
   private Consumer<String> stageObserver = _ -> {};
 
@@ -92,7 +89,6 @@ public final class ChainExecutor {
 
   ChainExecutor(ChainContext chain, List<CombineBuffer> combineBuffers) {
     this.chain = chain;
-    decoder = chain.state.getBuffers().createDecoder();
     operatorsByStage = chain.operatorsByStage;
     Topology topology = chain.topology;
     operators =
@@ -104,7 +100,7 @@ public final class ChainExecutor {
     }
     watermarks = new ChainWatermarks(chain, operators);
     List<Layout.Link> links = topology.layout().links();
-    readersByLink = new HandoffReader[links.size()];
+    @Nullable HandoffReader[] readersByLink = new HandoffReader[links.size()];
     for (Edge edge : topology.graph().getEdges()) {
       Operator upstream = operatorsByStage.get(edge.upstream().index());
       Operator target = operatorsByStage.get(edge.target().index());
@@ -126,6 +122,7 @@ public final class ChainExecutor {
     isSource = topology.getChain(chain.task).isSource();
     prefix = isSource ? findPrefix(topology, operators) : null;
     replayer = new DeadLetterReplayer(chain, operatorsByStage, routers);
+    handoffInputs = new HandoffInputs(chain, readersByLink, replayer);
     chain.heldRecordReceiver = replayer::replayRecord;
     chain.heldRecordDecoder = replayer::decodeRecord;
     asyncOperators =
@@ -211,11 +208,7 @@ public final class ChainExecutor {
     }
 
     routers.forEach(Partitioner::beginBlock);
-    for (HandoffReader reader : readersByLink) {
-      if (reader != null) {
-        reader.beginBlock();
-      }
-    }
+    handoffInputs.beginBlock();
   }
 
   /** Has the block that has just begun queue what it sends beyond {@code maxBytes}. */
@@ -296,11 +289,7 @@ public final class ChainExecutor {
         chain.expiry.finishBlock();
       }
     }
-    for (HandoffReader reader : readersByLink) {
-      if (reader != null) {
-        reader.finishBlock();
-      }
-    }
+    handoffInputs.finishBlock();
     chain.state.trimBuffers();
   }
 
@@ -362,28 +351,14 @@ public final class ChainExecutor {
     return Objects.requireNonNull(prefix).restoreBatch(batch);
   }
 
-  /**
-   * Offers from 1 to {@code maxCount} of {@code handoffs}, which each follow their length, and
-   * returns their number.
-   */
-  public int offerHandoffs(Decoder handoffs, int senderVersion, int maxCount) {
-    int count = lastReader == null ? 0 : lastReader.readRun(handoffs, senderVersion, maxCount);
-    if (count > 0) {
-      return count;
-    }
-    offerHandoff(handoffs.readBytes(), senderVersion);
-    return 1;
+  /** Offers from 1 to {@code maxCount} of the handoffs at {@code cursor}, and counts them. */
+  public int offerHandoffs(SliceCursor cursor, int maxCount) {
+    return handoffInputs.offerHandoffs(cursor, maxCount);
   }
 
-  /** Returns false if the first of {@code handoffs} needs a new batch for its send time. */
-  public boolean canExtendBatch(Decoder handoffs) {
-    if (!chain.sendTimes.isActive()) {
-      return true;
-    }
-    Bytes start = handoffs.readRaw(0);
-    var rest = new Decoder(new Bytes(start.array(), start.offset(), handoffs.getRemaining()));
-    var handoff = new Decoder(rest.readBytes());
-    SendTime time = HandoffHeader.readSendTime(handoff.readVarLong(), handoff);
+  /** Returns false if the handoff at {@code cursor} needs a new batch for its send time. */
+  public boolean canExtendBatch(SliceCursor cursor) {
+    SendTime time = chain.sendTimes.isActive() ? cursor.peekSendTime() : null;
     return time == null || chain.sendTimes.isSimultaneous(time);
   }
 
@@ -394,53 +369,7 @@ public final class ChainExecutor {
 
   /** Offers a record that another task's {@link ChainOutput#appendHandoff} received. */
   public void offerHandoff(Bytes handoff, int senderVersion) {
-    decoder.reset(handoff.array(), handoff.offset(), handoff.length());
-    long header = decoder.readVarLong();
-    Bytes encoded = handoff;
-    RecordOrigin origin = null;
-    if (HandoffHeader.hasOrigin(header)) {
-      Bytes body = decoder.readRaw(decoder.getRemaining() - RecordOrigin.SIZE_BYTES);
-      origin = RecordOrigin.decode(decoder);
-      decoder.reset(body.array(), body.offset(), body.length());
-      encoded =
-          new Bytes(handoff.array(), handoff.offset(), handoff.length() - RecordOrigin.SIZE_BYTES);
-    }
-    int linkIndex = (int) HandoffHeader.getLinkIndex(header);
-    SendTime sendTime = HandoffHeader.readSendTime(header, decoder);
-    if (sendTime != null) {
-      chain.sendTimes.addHandoff(sendTime);
-    }
-    HandoffReader reader = readersByLink[linkIndex];
-    lastReader = reader;
-    long position = chain.takeInputPosition();
-    if (HandoffHeader.isDeadLetter(header)) {
-      replayer.offerForwarded(
-          Message.CODEC.fromByteArray(decoder.readRaw(decoder.getRemaining()).toByteArray()));
-      return;
-    }
-    if (reader == null) {
-      if (!HandoffHeader.isWatermark(header)) {
-        chain.orphans.addHandoff(linkIndex, encoded, senderVersion);
-      }
-      return;
-    }
-    try {
-      if (HandoffHeader.isEndOfRows(header)) {
-        reader.readEndOfRows(decoder, senderVersion, position);
-      } else if (!HandoffHeader.isWatermark(header)) { // Only old backups have such handoffs.
-        reader.readRecord(
-            encoded.array(),
-            encoded.offset() + encoded.length() - decoder.getRemaining(),
-            decoder.getRemaining(),
-            senderVersion,
-            position,
-            origin);
-      }
-    } catch (Exception | AssertionError e) {
-      if (HandoffHeader.isWatermark(header) || !reader.tryRejectRecord(senderVersion, e)) {
-        reader.getTarget().rejectInput(encoded, e);
-      }
-    }
+    handoffInputs.offerHandoff(handoff, senderVersion);
   }
 
   /** Keeps a producer's batch that cannot be decoded, as one dead letter. */

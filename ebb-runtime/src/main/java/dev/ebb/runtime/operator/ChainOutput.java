@@ -17,14 +17,14 @@ public interface ChainOutput {
   /** Hands {@code record} to another task, whose {@link ChainExecutor#offerHandoff} reads it. */
   void appendHandoff(int targetChain, int targetShard, Encoder record);
 
-  /** Does {@link #appendHandoff} for each of {@code handoffs}, which all go to one chain. */
+  /** Does {@link #appendHandoff} for each of {@code handoffs}, which are one group. */
   default void appendHandoffs(HandoffBuffer handoffs) {
     var record = new Encoder();
-    for (int index = 0, offset = 0; index < handoffs.getRecordCount(); index++) {
-      record.clear();
-      record.writeRaw(handoffs.getContent().array(), offset, handoffs.getLength(index));
-      offset += record.getSize();
-      appendHandoff(handoffs.getTargetChain(index), handoffs.getTargetShard(index), record);
+    for (int index = 0; index < handoffs.getRecordCount(); index++) {
+      appendHandoff(
+          handoffs.getTargetChain(index),
+          handoffs.getTargetShard(index),
+          handoffs.encodeHandoff(index, record));
     }
   }
 

@@ -1,17 +1,19 @@
 package dev.ebb.runtime.operator;
 
 import dev.ebb.api.codec.Decoder;
+import dev.ebb.api.codec.Encoder;
 import dev.ebb.runtime.eventtime.SendTime;
 import org.jspecify.annotations.Nullable;
 
 /** The number at the start of each handoff. It names a link, and says what follows. */
 public final class HandoffHeader {
+  private static final int RUN_FLAG = 1 << 21;
   private static final int DEAD_LETTER_FLAG = 1 << 20;
   private static final int ORIGIN_FLAG = 1 << 19;
   private static final int END_OF_ROWS_FLAG = 1 << 18;
   private static final int SEND_TIME_FLAG = 1 << 17;
   private static final int FLAGS =
-      DEAD_LETTER_FLAG | SEND_TIME_FLAG | ORIGIN_FLAG | END_OF_ROWS_FLAG;
+      RUN_FLAG | DEAD_LETTER_FLAG | SEND_TIME_FLAG | ORIGIN_FLAG | END_OF_ROWS_FLAG;
 
   private HandoffHeader() {}
 
@@ -33,9 +35,28 @@ public final class HandoffHeader {
     return header | SEND_TIME_FLAG;
   }
 
+  /** Appends {@code header}, and {@code sendTime} if there is one. */
+  static void writeHeader(int header, @Nullable SendTime sendTime, Encoder handoff) {
+    if (sendTime == null) {
+      handoff.writeVarLong(header);
+    } else {
+      handoff.writeVarLong(addSendTime(header));
+      sendTime.encode(handoff);
+    }
+  }
+
   /** Reads the send time that follows {@code header}, or returns null if there is none. */
   static @Nullable SendTime readSendTime(long header, Decoder handoff) {
     return (header & SEND_TIME_FLAG) == 0 ? null : SendTime.decode(handoff);
+  }
+
+  /** Starts a {@link HandoffRun}. */
+  static int ofRun(int linkIndex) {
+    return ofRecord(linkIndex) | RUN_FLAG;
+  }
+
+  static boolean isRun(long header) {
+    return (header & RUN_FLAG) != 0;
   }
 
   /** Precedes a {@link CopyLoad.EndOfRows}. */

@@ -2,14 +2,17 @@ package dev.ebb.runtime.operator;
 
 import dev.ebb.api.KeyType;
 import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.codec.CellCodec;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Decoder;
+import dev.ebb.api.codec.Lazy;
 import dev.ebb.api.codec.Schema;
 import dev.ebb.cluster.metadata.Layout;
 import dev.ebb.runtime.eventtime.SendTime;
 import dev.ebb.runtime.graph.Edge;
 import dev.ebb.runtime.graph.Topology;
 import dev.ebb.runtime.keyed.BatchKeys;
+import dev.ebb.runtime.packing.CellBuffer;
 import dev.ebb.runtime.schema.HistoryDecoder;
 import dev.ebb.runtime.schema.SchemaConversion;
 import java.util.Objects;
@@ -26,6 +29,7 @@ final class HandoffReader implements CallSite {
   private final @Nullable KeyType<Object> keyType;
   private final @Nullable Function<Object, Object> keySelector;
   private final Codec<Object> codec;
+  private final Lazy<CellCodec> cellCodec;
   private final int version;
   private final int linkIndex;
   private final HistoryDecoder<Object> earlierRecords;
@@ -50,6 +54,7 @@ final class HandoffReader implements CallSite {
     keyType = edge.getKeyType();
     keySelector = edge.input().keySelector();
     codec = edge.input().codec();
+    cellCodec = new Lazy<>(() -> CellCodec.of(codec));
     version = chain.topology.getVersion();
     earlierRecords = HistoryDecoder.forLink(chain.topology.layout(), linkIndex, codec);
   }
@@ -111,13 +116,9 @@ final class HandoffReader implements CallSite {
    * but their codec and the key selector. Returns their number. It stops before one that fails,
    * which {@link #readRecord} then handles.
    */
-  int readRun(Decoder handoffs, int senderVersion, int maxCount) {
+  int readEncoded(Decoder handoffs, int senderVersion, int maxCount) {
     Function<Object, Object> selector = keySelector;
-    if (selector == null
-        || keyType == null
-        || senderVersion != version
-        || chain.keyObserver != null
-        || chain.guard.hasSkips()) {
+    if (selector == null || !canReadDirectly(senderVersion)) {
       return 0;
     }
     chain.guard.enterSite(this);
@@ -155,8 +156,40 @@ final class HandoffReader implements CallSite {
     return count;
   }
 
+  /** Like {@link #readEncoded}, for the next records of {@code run}, which are in {@code rows}. */
+  int readRows(HandoffRun run, CellBuffer rows, int senderVersion, int maxCount) {
+    if (!canReadDirectly(senderVersion)) {
+      return 0;
+    }
+    CellCodec cells = cellCodec.get();
+    if (!cells.layout().getDescriptor().equals(run.getForm().layout().getDescriptor())) {
+      return 0;
+    }
+    chain.guard.enterSite(this);
+    Function<Object, Object> selector = keySelector;
+    BatchKeys keys = chain.getKeys();
+    int firstIndex = run.getNextIndex();
+    int count = 0;
+    for (int endCount = Math.min(maxCount, run.countRemaining()); count < endCount; count++) {
+      position = chain.peekInputPosition();
+      Object record;
+      Object key;
+      try {
+        record = Objects.requireNonNull(rows.readRow(cells, firstIndex + count));
+        key = selector == null ? null : Objects.requireNonNull(selector.apply(record));
+      } catch (Exception | AssertionError | StackOverflowError _) {
+        break;
+      }
+      int keyIndex = key == null ? BatchKeys.NO_KEY : keys.add(key);
+      target.getInputs().add(record, keyIndex, chain.takeInputPosition(), edge);
+      callNumber++;
+    }
+    run.skipRecords(count);
+    return count;
+  }
+
   /**
-   * * Writes the record that {@link #readRecord} has failed on as a replayable dead letter, in its
+   * Writes the record that {@link #readRecord} has failed on as a replayable dead letter, in its
    * sender's encoding. Returns false if the end of the record's key is unknown.
    */
   boolean tryRejectRecord(int senderVersion, Throwable cause) {
@@ -182,6 +215,13 @@ final class HandoffReader implements CallSite {
           }
           return keyLength.isPresent();
         });
+  }
+
+  private boolean canReadDirectly(int senderVersion) {
+    return senderVersion == version
+        && (keyType == null) == (keySelector == null)
+        && chain.keyObserver == null
+        && !chain.guard.hasSkips();
   }
 
   private void decodeRecord(int senderVersion) {

@@ -22,6 +22,9 @@ interface KeyLoop {
     return COPIES.createInstance(selector, selector, keyType, indexObserver);
   }
 
-  /** Sets the key and the shard of each record. A key that fails gets {@link #NO_SHARD}. */
+  /**
+   * Sets the shard of each record, and its key unless {@code keys} is empty. A key that fails gets
+   * {@link #NO_SHARD}.
+   */
   void selectShards(RecordBatch batch, int shardCount, Object[] keys, int[] shards);
 }

@@ -39,7 +39,9 @@ final class KeyLoopTemplate implements KeyLoop {
           hash = shardSelector.finishHash();
         }
         shards[index] = hash % shardCount;
-        keys[index] = key;
+        if (keys.length > 0) {
+          keys[index] = key; // Otherwise the compiler can omit a number's box.
+        }
       } catch (Exception | AssertionError | StackOverflowError _) {
         shards[index] = NO_SHARD; // The record's own call fails again, and handles that.
       }

@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -29,12 +28,6 @@ final class OutputPort {
 
   /** An object's header, and its slot in a batch. */
   private static final int RECORD_OVERHEAD_BYTES = 32;
-
-  /**
-   * Precedes the batch of a {@link BatchPacker}. Earlier releases and {@link PrefixCounts} have
-   * smaller headers.
-   */
-  private static final long BATCH_HEADER = 3L << Integer.SIZE;
 
   private final List<Partitioner> routers = new ArrayList<>();
   private final ChainContext chain;
@@ -212,21 +205,19 @@ final class OutputPort {
 
   /** Appends the batch so far, unless no stage reads it. */
   void encodeBatch(Encoder encoder) {
-    if (routers.isEmpty() || size == 0) {
-      encoder.writeVarLong(0);
-      return;
+    boolean isLogged = !routers.isEmpty() && size > 0;
+    encoder.writeByte(isLogged ? 1 : 0);
+    if (isLogged) {
+      getPacker().writeBatch(records, size, encoder);
     }
-    encoder.writeVarLong(BATCH_HEADER);
-    getPacker().writeBatch(records, size, encoder);
   }
 
   /** Adds what {@link #encodeBatch} wrote, without keys, and returns the number of records. */
   int decodeBatch(Decoder decoder, LongSupplier nextPosition) {
     int previousCount = size;
-    Consumer<Object> consumer =
-        record -> add(record, BatchKeys.NO_KEY, nextPosition.getAsLong(), 0);
-    if (decoder.readVarLong() == BATCH_HEADER) {
-      getPacker().readBatch(decoder, consumer);
+    if (decoder.readByte() != 0) {
+      getPacker()
+          .readBatch(decoder, record -> add(record, BatchKeys.NO_KEY, nextPosition.getAsLong(), 0));
     }
     return size - previousCount;
   }

@@ -108,11 +108,7 @@ final class OutputQueue implements ChainOutput {
 
   @Override
   public void appendHandoff(int targetChain, int targetShard, Encoder record) {
-    if (tryCountRecord(record)) {
-      output.appendHandoff(targetChain, targetShard, record);
-    } else {
-      enqueueRecord(new QueuedHandoff(targetChain, targetShard, record.asBytes()));
-    }
+    appendHandoff(targetChain, targetShard, record, record.getSize());
   }
 
   @Override
@@ -120,9 +116,16 @@ final class OutputQueue implements ChainOutput {
     long newBytes =
         blockBytes
             + (long) RECORD_OVERHEAD_BYTES * handoffs.getRecordCount()
-            + handoffs.getContent().length();
+            + handoffs.getSizeBytes();
     if (isQueueing || (isBounded && newBytes > maxBlockBytes)) {
-      ChainOutput.super.appendHandoffs(handoffs);
+      var record = new Encoder();
+      for (int index = 0; index < handoffs.getRecordCount(); index++) {
+        appendHandoff(
+            handoffs.getTargetChain(index),
+            handoffs.getTargetShard(index),
+            handoffs.encodeHandoff(index, record),
+            handoffs.getLength(index));
+      }
     } else {
       blockBytes = newBytes;
       output.appendHandoffs(handoffs);
@@ -131,7 +134,7 @@ final class OutputQueue implements ChainOutput {
 
   @Override
   public void appendMessage(String topic, long timestampMs, Encoder message) {
-    if (tryCountRecord(message)) {
+    if (tryCountRecord(message.getSize())) {
       output.appendMessage(topic, timestampMs, message);
     } else {
       enqueueRecord(new QueuedMessage(topic, timestampMs, message.asBytes()));
@@ -180,10 +183,19 @@ final class OutputQueue implements ChainOutput {
     storeFullChunks();
   }
 
-  private boolean tryCountRecord(Encoder record) {
+  /** A row counts with its own {@code sizeBytes}, however its batch was divided. */
+  private void appendHandoff(int targetChain, int targetShard, Encoder record, int sizeBytes) {
+    if (tryCountRecord(sizeBytes)) {
+      output.appendHandoff(targetChain, targetShard, record);
+    } else {
+      enqueueRecord(new QueuedHandoff(targetChain, targetShard, record.asBytes()));
+    }
+  }
+
+  private boolean tryCountRecord(int sizeBytes) {
     isQueueing |= isBounded && blockBytes >= maxBlockBytes;
     if (!isQueueing) {
-      blockBytes += RECORD_OVERHEAD_BYTES + record.getSize();
+      blockBytes += RECORD_OVERHEAD_BYTES + sizeBytes;
     }
     return !isQueueing;
   }

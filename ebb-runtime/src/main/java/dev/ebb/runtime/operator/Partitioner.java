@@ -1,12 +1,14 @@
 package dev.ebb.runtime.operator;
 
 import dev.ebb.api.KeyType;
-import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.codec.CellCodec;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Encoder;
+import dev.ebb.api.codec.Lazy;
 import dev.ebb.api.codec.SelfDescribingCodec;
 import dev.ebb.api.codec.SinkEncoding;
 import dev.ebb.api.codec.UnorderedContainer;
+import dev.ebb.runtime.eventtime.SendTime;
 import dev.ebb.runtime.graph.Edge;
 import dev.ebb.runtime.keyed.KeyCodecs;
 import java.util.Objects;
@@ -18,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 /** Carries one task's records along one edge: by a queue within the task, or else by a handoff. */
 final class Partitioner implements CallSite {
   private static final int MAX_BUFFERED_BYTES = 32 << 10;
+
+  /** A larger record keeps its usual encoding, which the limit on a record's size refers to. */
+  private static final int MAX_CELL_BYTES = 1 << 20;
 
   /** Sharing it among a thread's tasks keeps it in the CPU's cache. */
   private static final ThreadLocal<HandoffBuffer> BUFFERS =
@@ -33,7 +38,9 @@ final class Partitioner implements CallSite {
   private final boolean mayUseFormat;
   private final boolean needsEmitCheck;
   private final boolean carriesOrigins;
-  private final int header;
+  private final boolean maySendRows;
+  private final Lazy<CellCodec> cellCodec;
+  private final int linkIndex;
   private final int targetChain;
   private final int shardCount;
   private final @Nullable BiConsumer<Object, Object> legacyKeyCheck;
@@ -42,6 +49,9 @@ final class Partitioner implements CallSite {
   private int currentIndex;
   private long firstCallNumber;
   private boolean carriesSendTimes;
+
+  /** Whether the checksum has the header that the rows of {@link #currentBatch} share. */
+  private boolean isRowHeaderChecked;
 
   /** {@code localTarget} is the edge's target in this task, or null if it is in another chain. */
   Partitioner(ChainContext chain, Edge edge, @Nullable Operator localTarget, CRC32C checksum) {
@@ -57,7 +67,13 @@ final class Partitioner implements CallSite {
             || (keyType != null && keySelector == null && KeyCodecs.mayUseFormat(keyType.codec()));
     needsEmitCheck = EmitCheck.isRequired(chain.topology.graph(), edge);
     carriesOrigins = chain.originPaths.carriesOrigins(edge);
-    header = HandoffHeader.ofRecord(chain.topology.getLinkIndex(edge));
+    maySendRows =
+        !mayUseFormat
+            && !carriesOrigins
+            && !edge.isBroadcast()
+            && (keyType == null || keySelector != null);
+    cellCodec = new Lazy<>(() -> CellCodec.of(codec));
+    linkIndex = chain.topology.getLinkIndex(edge);
     targetChain = chain.topology.graph().getChainIndex(edge.target());
     shardCount = chain.topology.getShardCount(targetChain);
     legacyKeyCheck = chain.upgrade == null ? null : chain.upgrade.findKeyCheck(edge);
@@ -133,23 +149,24 @@ final class Partitioner implements CallSite {
       routeBySelector(batch, keyLoop, isLastReader);
     }
     currentBatch = null;
+    isRowHeaderChecked = false;
     firstCallNumber += batch.size();
   }
 
   /** Has the result of {@link #tryRouteRecord} for each record, and leaves it any that fails. */
   private void routeBySelector(RecordBatch batch, KeyLoop loop, boolean isLastReader) {
-    Object[] keys = new Object[batch.size()];
+    Operator target = localTarget;
+    Object[] keys = new Object[target == null ? 0 : batch.size()];
     int[] shards = new int[batch.size()];
     loop.selectShards(batch, shardCount, keys, shards);
-    Operator target = localTarget;
     int ownShard = chain.task.shard();
     if (target != null && isLastReader && hasOnly(shards, ownShard)) {
       batch.numberKeys(chain.getKeys().addAll(keys));
       target.addInputs(batch, edge, /* isLastReader= */ true);
       return;
     }
-    HandoffBuffer handoffs = BUFFERS.get();
-    handoffs.clear();
+    HandoffBuffer handoffs = openBuffer();
+    Codec<Object> rows = sendsRows() ? cellCodec.get().rows() : null;
     for (int index = 0; index < shards.length; index++) {
       currentIndex = index;
       int shard = shards[index];
@@ -163,9 +180,13 @@ final class Partitioner implements CallSite {
                 edge);
       } else if (shard == KeyLoop.NO_SHARD
           || mayUseFormat
-          || !tryBufferHandoff(batch.getRecord(index), shard, handoffs)) {
+          || !tryBufferHandoff(batch.getRecord(index), shard, rows, handoffs)) {
         sendHandoffs(handoffs);
         tryRouteRecord(batch, index, shard);
+        handoffs = openBuffer();
+      } else if (handoffs.getSizeBytes() > MAX_BUFFERED_BYTES) {
+        sendHandoffs(handoffs);
+        handoffs = openBuffer();
       }
     }
     sendHandoffs(handoffs);
@@ -179,28 +200,72 @@ final class Partitioner implements CallSite {
     return differences == 0;
   }
 
+  /** A record's form must depend on the edge and the record alone, since the checksum covers it. */
+  private boolean sendsRows() {
+    return maySendRows && cellCodec.get().hasTypedColumns();
+  }
+
+  private HandoffBuffer openBuffer() {
+    HandoffBuffer handoffs = BUFFERS.get();
+    handoffs.clear();
+    handoffs.beginGroup(
+        targetChain,
+        sendsRows() ? new HandoffForm(linkIndex, findSendTime(), cellCodec.get().layout()) : null);
+    return handoffs;
+  }
+
   /** Returns false if the codec fails, or the record is too large. */
-  private boolean tryBufferHandoff(Object record, int shard, HandoffBuffer handoffs) {
-    Encoder encoder = handoffs.beginRecord();
+  private boolean tryBufferHandoff(
+      Object record, int shard, @Nullable Codec<Object> rows, HandoffBuffer handoffs) {
     try {
+      if (rows != null) {
+        return tryBufferRow(record, shard, rows, handoffs);
+      }
+      Encoder encoder = handoffs.beginRecord();
       encodeHandoff(null, record, encoder);
+      if (encoder.getSize() > ChainContext.MAX_RECORD_BYTES) {
+        return false;
+      }
     } catch (Exception | AssertionError | StackOverflowError _) {
       return false;
     }
-    if (encoder.getSize() > ChainContext.MAX_RECORD_BYTES) {
+    handoffs.finishRecord(shard);
+    return true;
+  }
+
+  /** Returns false for a record that is left to its usual encoding, which reports any failure. */
+  private static boolean tryBufferRow(
+      Object record, int shard, Codec<Object> rows, HandoffBuffer handoffs) {
+    Encoder encoder = handoffs.beginRecord();
+    try {
+      rows.encode(record, encoder);
+    } catch (Exception | AssertionError _) {
       return false;
     }
-    handoffs.finishRecord(targetChain, shard);
-    if (encoder.getSize() > MAX_BUFFERED_BYTES) {
-      sendHandoffs(handoffs);
+    if (encoder.getSize() - handoffs.getSizeBytes() > MAX_CELL_BYTES) {
+      return false;
     }
+    handoffs.finishRecord(shard);
     return true;
+  }
+
+  private boolean trySendRow(Object record, int shard) {
+    HandoffBuffer handoffs = openBuffer();
+    boolean isBuffered = tryBufferRow(record, shard, cellCodec.get().rows(), handoffs);
+    sendHandoffs(handoffs);
+    return isBuffered;
   }
 
   private void sendHandoffs(HandoffBuffer handoffs) {
     if (handoffs.getRecordCount() > 0) {
-      Bytes content = handoffs.getContent();
-      checksum.update(content.array(), 0, content.length());
+      HandoffForm form = handoffs.findForm(0);
+      if (form != null && !isRowHeaderChecked) {
+        Encoder header = chain.beginRecord();
+        form.encodePrefix(header);
+        checksum.update(header.getArray(), 0, header.getSize());
+        isRowHeaderChecked = currentBatch != null;
+      }
+      checksum.update(handoffs.getArray(), 0, handoffs.getSizeBytes());
       chain.output.appendHandoffs(handoffs);
     }
     handoffs.clear();
@@ -263,6 +328,9 @@ final class Partitioner implements CallSite {
       @Nullable RecordOrigin origin,
       int firstShard,
       int endShard) {
+    if (sendsRows() && trySendRow(record, firstShard)) {
+      return;
+    }
     long hashTableCount = mayUseFormat ? UnorderedContainer.HASHED.getWriteCount() : 0;
     Encoder handoff = chain.beginRecord();
     encodeHandoff(sentKey, record, handoff);
@@ -318,16 +386,16 @@ final class Partitioner implements CallSite {
   }
 
   private void encodeHandoff(@Nullable Object sentKey, Object record, Encoder handoff) {
-    int fullHeader = carriesOrigins ? HandoffHeader.addOrigin(header) : header;
-    if (carriesSendTimes) {
-      handoff.writeVarLong(HandoffHeader.addSendTime(fullHeader));
-      chain.sendTimes.getTime().encode(handoff);
-    } else {
-      handoff.writeVarLong(fullHeader);
-    }
+    int header = HandoffHeader.ofRecord(linkIndex);
+    HandoffHeader.writeHeader(
+        carriesOrigins ? HandoffHeader.addOrigin(header) : header, findSendTime(), handoff);
     if (sentKey != null) {
       Objects.requireNonNull(keyType).codec().encode(sentKey, handoff);
     }
     codec.encode(record, handoff);
+  }
+
+  private @Nullable SendTime findSendTime() {
+    return carriesSendTimes ? chain.sendTimes.getTime() : null;
   }
 }

@@ -14,7 +14,7 @@ import java.util.List;
  */
 final class PrefixCounts {
   /** No batch of an {@link OutputPort} starts with this. */
-  private static final long HEADER = 2L << Integer.SIZE;
+  private static final long HEADER = 2;
 
   private static final Codec<List<Counters.Count>> CODEC =
       Codecs.ofList(Codecs.ofRecord(Counters.Count.class));

@@ -63,29 +63,18 @@ final class CellJoiner {
 
   private void readColumn(Decoder input, int column, int count, int maxBytes) {
     long[] cells = columns[column];
-    int code = input.readByte();
-    ColumnKind kind = KINDS[checkRange(code & ~ColumnKind.DELTA_FLAG, KINDS.length - 1)];
+    ColumnKind kind = KINDS[checkRange(input.readByte(), KINDS.length - 1)];
+    lengthMasks[column] = kind == ColumnKind.VARINT ? 0 : -1;
     switch (kind) {
       case WORD -> WordColumn.readColumn(input, cells, count);
       case DECIMAL -> DecimalColumn.readColumn(input, cells, count);
-      case TEXT -> TextColumn.readColumn(input, cells, count, texts, maxBytes);
-      default -> {
-        if ((code & ColumnKind.DELTA_FLAG) != 0) {
-          DeltaColumn.readColumn(input, cells, count);
-        } else {
-          NumberColumn.readColumn(input, cells, count);
-        }
+      case TEXT -> {
+        TextColumn.readColumn(input, cells, count, texts, maxBytes);
+        textColumnBits |= 1 << column;
       }
-    }
-    long lengthMask = kind.width == 0 ? 0 : -1L >>> (Long.SIZE - Byte.SIZE * kind.width);
-    lengthMasks[column] = lengthMask;
-    if (kind == ColumnKind.TEXT) {
-      textColumnBits |= 1 << column;
-    } else if (kind == ColumnKind.VARINT) {
-      encodeVarints(cells, count);
-    } else {
-      for (int index = 0; index < count; index++) {
-        cells[index] &= lengthMask;
+      case VARINT -> {
+        IntegerColumn.readColumn(input, cells, count);
+        encodeVarints(cells, count);
       }
     }
   }

@@ -3,13 +3,12 @@ package dev.ebb.runtime.packing;
 import static dev.ebb.runtime.packing.RecordPacker.CHUNK_RECORD_COUNT;
 
 import dev.ebb.api.codec.Encoder;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Takes cells from the start of a chunk's records, one column at a time. Unless it is given a
- * column's kind, it guesses that from a sample. A wrong kind costs only space, since a record that
- * has no such cell keeps its remaining bytes as its tail.
+ * Takes cells from the start of a chunk's records, one column at a time. It guesses a column's kind
+ * from a sample. A wrong kind costs only space, since a record that has no such cell keeps its
+ * remaining bytes as its tail.
  *
  * <p>The arrays of the <em>active</em> records, which may have further cells, are dense, so that
  * the loop over a column has no indirection and no branch.
@@ -26,7 +25,6 @@ final class CellSplitter {
   /** What may follow a record's last array, such as the rest of a message. */
   private static final int MAX_TRAILING_BYTES = 16;
 
-  private static final int MAX_VARINT_BITS = 56;
   private static final int SAMPLE_COUNT = 16;
 
   /** Shorter text cannot be told from small numbers, and packs as well as they do. */
@@ -54,13 +52,7 @@ final class CellSplitter {
    * Eight bytes of {@code array} must follow the last record.
    */
   int writeColumns(
-      byte[] array,
-      int[] recordStarts,
-      int[] recordEnds,
-      int first,
-      int count,
-      List<ColumnKind> leadingKinds,
-      Encoder output) {
+      byte[] array, int[] recordStarts, int[] recordEnds, int first, int count, Encoder output) {
     System.arraycopy(recordStarts, first, cursors, 0, count);
     System.arraycopy(recordEnds, first, ends, 0, count);
     for (int row = 0; row < count; row++) {
@@ -70,10 +62,6 @@ final class CellSplitter {
     columnCount = 0;
     int numberCount = 0;
     while (activeCount >= NumberColumn.MIN_PACKED_COUNT && columnCount < MAX_COLUMN_COUNT) {
-      if (columnCount < leadingKinds.size()) {
-        writeColumn(array, refineKind(array, leadingKinds.get(columnCount)), output);
-        continue;
-      }
       ColumnKind kind = inferKind(array);
       if (kind == null) {
         retainRecords(MAX_NUMERIC_BYTES);
@@ -95,7 +83,7 @@ final class CellSplitter {
         switch (kind) {
           case VARINT -> tryTakeBytes(array) || takeVarints(array);
           case TEXT -> takeTexts(array);
-          default -> takeFixedCells(array, kind.width);
+          case WORD, DECIMAL -> takeWords(array);
         };
     if (!isComplete) {
       removeRecordsWithoutCell();
@@ -104,33 +92,13 @@ final class CellSplitter {
     cursors = nextCursors;
     nextCursors = previousCursors;
     columnCount++;
-    int kindOffset = output.getSize();
     output.writeByte(kind.ordinal());
     switch (kind) {
       case WORD -> WordColumn.writeColumn(cells, activeCount, output);
       case DECIMAL -> DecimalColumn.writeColumn(cells, activeCount, output);
       case TEXT -> TextColumn.writeColumn(array, cells, activeCount, output);
-      default -> {
-        if (DeltaColumn.savesSpace(cells, activeCount)) {
-          output.getArray()[kindOffset] |= ColumnKind.DELTA_FLAG;
-          DeltaColumn.writeColumn(cells, activeCount, output);
-        } else {
-          NumberColumn.writeColumn(cells, activeCount, output);
-        }
-      }
+      case VARINT -> IntegerColumn.writeColumn(cells, activeCount, output);
     }
-  }
-
-  /** A double may have many decimal places, and a long may be a hash. */
-  private ColumnKind refineKind(byte[] array, ColumnKind declaredKind) {
-    return switch (declaredKind) {
-      case DECIMAL -> inferKind(array) == ColumnKind.DECIMAL ? declaredKind : ColumnKind.WORD;
-      case INT64 ->
-          Words.countBits(Math.abs(Words.getWord(array, cursors[0]))) > MAX_VARINT_BITS
-              ? ColumnKind.WORD
-              : declaredKind;
-      default -> declaredKind;
-    };
   }
 
   /**
@@ -250,18 +218,17 @@ final class CellSplitter {
   }
 
   /** Like {@link #takeVarints}. */
-  private boolean takeFixedCells(byte[] array, int width) {
+  private boolean takeWords(byte[] array) {
     int[] cursors = this.cursors;
     int[] nextCursors = this.nextCursors;
     int[] ends = this.ends;
     long[] cells = this.cells;
-    int shift = Long.SIZE - Byte.SIZE * width;
     int allFailures = 0;
     for (int index = 0, count = activeCount; index < count; index++) {
       int cursor = cursors[index];
-      int failure = ends[index] - cursor - width;
-      cells[index] = Words.getWord(array, cursor) << shift >> shift;
-      nextCursors[index] = (cursor + width) | (failure & Integer.MIN_VALUE);
+      int failure = ends[index] - cursor - Long.BYTES;
+      cells[index] = Words.getWord(array, cursor);
+      nextCursors[index] = (cursor + Long.BYTES) | (failure & Integer.MIN_VALUE);
       allFailures |= failure;
     }
     return allFailures >= 0;

@@ -6,7 +6,7 @@ import dev.ebb.api.codec.Encoder;
 /**
  * Codes doubles with few decimal places, such as prices and coordinates, as integers: the number of
  * places, the scaled values, and the bits in which each word differs from its scaled value. Those
- * are 0 for most words, and make the coding exact for any.
+ * are 0 for most words, and make the coding exact for any. Other doubles are a {@link WordColumn}.
  */
 final class DecimalColumn {
   static final int NOT_DECIMAL = -1;
@@ -35,9 +35,17 @@ final class DecimalColumn {
 
   /** Appends the first {@code count} of {@code words}, and overwrites them. */
   static void writeColumn(long[] words, int count, Encoder output) {
-    int places = 0;
+    int places = NOT_DECIMAL;
+    int decimalMajority = 0;
     for (int index = 0; index < count; index += Math.ceilDiv(count, SAMPLE_COUNT)) {
-      places = Math.max(places, countPlaces(words[index]));
+      int samplePlaces = words[index] == 0 ? 0 : countPlaces(words[index]);
+      places = Math.max(places, samplePlaces);
+      decimalMajority += samplePlaces == NOT_DECIMAL ? -1 : 1;
+    }
+    if (decimalMajority <= 0) {
+      output.writeByte(SCALES.length);
+      WordColumn.writeColumn(words, count, output);
+      return;
     }
     double scale = SCALES[places];
     long[] scaled = new long[count];
@@ -52,7 +60,12 @@ final class DecimalColumn {
 
   /** Reads what {@link #writeColumn} wrote into the first {@code count} of {@code words}. */
   static void readColumn(Decoder input, long[] words, int count) {
-    double scale = SCALES[NumberColumn.checkRange(input.readByte(), SCALES.length - 1)];
+    int places = NumberColumn.checkRange(input.readByte(), SCALES.length);
+    if (places == SCALES.length) {
+      WordColumn.readColumn(input, words, count);
+      return;
+    }
+    double scale = SCALES[places];
     long[] scaled = new long[count];
     NumberColumn.readColumn(input, scaled, count);
     NumberColumn.readColumn(input, words, count);

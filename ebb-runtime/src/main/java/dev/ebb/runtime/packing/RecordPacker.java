@@ -1,11 +1,9 @@
 package dev.ebb.runtime.packing;
 
 import dev.ebb.api.codec.Bytes;
-import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
 import java.util.Arrays;
-import java.util.List;
 
 /**
  * Compresses encoded records, in whose numbers zstd finds few repeats. A {@link CellSplitter}
@@ -46,18 +44,14 @@ public final class RecordPacker {
     return packer;
   }
 
-  public int getRecordCount() {
-    return recordCount;
+  void addRecord(byte[] array, int offset, int length) {
+    records.writeRaw(array, offset, length);
+    addRange(records.getSize() - length, records.getSize());
   }
 
-  public <T> void addRecord(Codec<T> codec, T record) {
-    int start = records.getSize();
-    codec.encode(record, records);
-    addRange(start, records.getSize());
-  }
-
-  /** Adds the records in {@code sequence}, where each follows its length. */
-  public void addRecords(Bytes sequence) {
+  /** Adds the records in {@code sequence}, where each follows its length, and counts them. */
+  public int addRecords(Bytes sequence) {
+    int previousCount = recordCount;
     records.writeRaw(sequence.array(), sequence.offset(), sequence.length());
     for (var decoder = new Decoder(sequence); decoder.getRemaining() > 0; ) {
       int length = decoder.readLength();
@@ -65,26 +59,17 @@ public final class RecordPacker {
       decoder.advance(length);
       addRange(start, start + length);
     }
+    return recordCount - previousCount;
   }
 
   /** Appends the packed form of the added records. The packer must not be used afterwards. */
   public void writeRecords(Encoder output) {
-    writeRecords(List.of(), /* expansionFactor= */ 1, output);
-  }
-
-  /**
-   * Like {@link #writeRecords(Encoder)}, for records that start with cells of known kinds.
-   *
-   * @param expansionFactor divides the size by which the result is padded
-   */
-  void writeRecords(List<ColumnKind> leadingKinds, int expansionFactor, Encoder output) {
     records.extend(Long.BYTES); // The last cell is read as a whole word.
     output.writeVarLong(recordCount);
     output.writeVarLong(recordBytes);
-    int minEndOffset =
-        Padding.computeMinEndOffset(output, (recordCount + recordBytes) / expansionFactor);
+    int minEndOffset = Padding.computeMinEndOffset(output, recordCount + recordBytes);
     for (int first = 0; first < recordCount; first += CHUNK_RECORD_COUNT) {
-      writeChunk(first, Math.min(recordCount - first, CHUNK_RECORD_COUNT), leadingKinds, output);
+      writeChunk(first, Math.min(recordCount - first, CHUNK_RECORD_COUNT), output);
     }
     Padding.writePadding(output, minEndOffset);
     if (records.getArray().length + (long) Long.BYTES * ends.length > MAX_RETAINED_BYTES) {
@@ -102,11 +87,10 @@ public final class RecordPacker {
     recordBytes += end - start;
   }
 
-  private void writeChunk(int first, int count, List<ColumnKind> leadingKinds, Encoder output) {
+  private void writeChunk(int first, int count, Encoder output) {
     byte[] array = records.getArray();
     columns.clear();
-    output.writeByte(
-        splitter.writeColumns(array, starts, ends, first, count, leadingKinds, columns));
+    output.writeByte(splitter.writeColumns(array, starts, ends, first, count, columns));
     for (int row = 0; row < count; row++) {
       int tailLength = ends[first + row] - splitter.tailOffsets[row];
       tailLengths[row] = tailLength;

@@ -20,14 +20,9 @@ public final class UnpackedRecords {
 
   /** Reads what {@link RecordPacker#writeRecords} wrote, or throws {@link DecodingException}. */
   public static UnpackedRecords readRecords(Decoder input) {
-    return readRecords(input, /* expansionFactor= */ 1);
-  }
-
-  static UnpackedRecords readRecords(Decoder input, int expansionFactor) {
     int recordCount = checkRange(input.readVarLong(), Integer.MAX_VALUE / 4);
     int recordBytes = checkRange(input.readVarLong(), Integer.MAX_VALUE / 4);
-    int maxRemaining =
-        Padding.computeMaxRemaining(input, (recordCount + recordBytes) / expansionFactor);
+    int maxRemaining = Padding.computeMaxRemaining(input, recordCount + recordBytes);
     var records = new UnpackedRecords(recordCount, recordBytes);
     for (int first = 0; first < recordCount; first += CHUNK_RECORD_COUNT) {
       CellJoiner.readChunk(

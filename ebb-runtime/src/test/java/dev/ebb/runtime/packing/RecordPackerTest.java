@@ -1,6 +1,7 @@
 package dev.ebb.runtime.packing;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
@@ -148,19 +149,35 @@ class RecordPackerTest {
   }
 
   @Test
-  void throwsOnlyDecodingExceptionForCorruptInput() {
-    int rejectedCount = 0;
+  void rejectsEveryTruncation() {
+    for (int batch = 0; batch < 200; batch++) {
+      byte[] packed = packRandomRecords(random.nextInt(30));
+      for (int length = 0; length < packed.length; length += 1 + length / 32) {
+        var input = new Decoder(new Bytes(packed, 0, length));
+        assertThatThrownBy(() -> UnpackedRecords.readRecords(input))
+            .isInstanceOf(DecodingException.class);
+      }
+    }
+  }
+
+  @Test
+  void rejectsCorruptInputOrGivesBoundedRecordsWithValidLengths() {
     for (int batch = 0; batch < 20_000; batch++) {
       byte[] packed = packRandomRecords(random.nextInt(30));
       packed[random.nextInt(1 + random.nextInt(packed.length))] = (byte) random.nextInt();
+      UnpackedRecords records;
       try {
-        UnpackedRecords.readRecords(new Decoder(Bytes.wrap(packed)));
+        records = UnpackedRecords.readRecords(new Decoder(Bytes.wrap(packed)));
       } catch (DecodingException _) {
-        rejectedCount++;
+        continue;
+      }
+      assertThat(records.getRecords(0, records.getRecordCount()).length())
+          .isLessThan(5 * packed.length);
+      for (int index = 0; index < records.getRecordCount(); index++) {
+        var record = new Decoder(records.getRecords(index, index + 1));
+        assertThat(record.readLength()).isEqualTo(record.getRemaining());
       }
     }
-
-    assertThat(rejectedCount).isPositive();
   }
 
   private byte[] packRandomRecords(int recordCount) {

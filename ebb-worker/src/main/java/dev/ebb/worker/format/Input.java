@@ -51,8 +51,9 @@ public sealed interface Input {
   }
 
   /**
-   * Records from another task, each after its length. A replay of the source produces the same
-   * slices, so {@code sequence} counts the channel's slices and not its records.
+   * Records from another task, as a {@link dev.ebb.runtime.operator.SliceWriter} wrote them. A
+   * replay of the source produces the same slices, so {@code sequence} counts the channel's slices
+   * and not its records.
    *
    * @param version the version of the pipeline that wrote the records
    */

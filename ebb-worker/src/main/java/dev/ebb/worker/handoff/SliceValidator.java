@@ -5,12 +5,14 @@ import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.DecodingException;
 import dev.ebb.cluster.metadata.Layout;
 import dev.ebb.runtime.operator.HandoffHeader;
+import dev.ebb.runtime.operator.HandoffRun;
 import dev.ebb.worker.format.Input;
 import dev.ebb.worker.output.Outbox;
 
 /**
  * Checks a slice before it is logged, since a logged slice that its task cannot read would stop
- * every later owner too. It does not run the pipeline's codecs, whose failures are dead letters.
+ * every later owner too. It neither unpacks columns nor runs the pipeline's codecs, whose failures
+ * are dead letters.
  */
 final class SliceValidator {
   private SliceValidator() {}
@@ -26,10 +28,12 @@ final class SliceValidator {
     int recordCount = 0;
     long validLinkIndex = -1;
     var record = new Decoder(Bytes.EMPTY);
-    for (var records = new Decoder(slice.payload()); records.getRemaining() > 0; recordCount++) {
+    for (var records = new Decoder(slice.payload()); records.getRemaining() > 0; ) {
       int length = records.readLength();
       record.reset(slice.payload().array(), records.advance(length), length);
-      long linkIndex = HandoffHeader.getLinkIndex(record.readVarLong());
+      long header = record.readVarLong();
+      recordCount += HandoffRun.countHandoffs(header, record);
+      long linkIndex = HandoffHeader.getLinkIndex(header);
       if (linkIndex != validLinkIndex && !connectsTasks(linkIndex, slice, layout)) {
         throw new DecodingException(
             "link " + linkIndex + " is no edge from " + slice.source() + " to " + slice.target());

@@ -2,12 +2,12 @@ package dev.ebb.worker.input;
 
 import dev.ebb.api.Message;
 import dev.ebb.api.codec.Bytes;
-import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.DecodingException;
 import dev.ebb.runtime.eventtime.BatchSender;
 import dev.ebb.runtime.operator.ChainExecutor;
 import dev.ebb.runtime.operator.RecordPositions;
 import dev.ebb.runtime.operator.RecordPositions.Origin;
+import dev.ebb.runtime.operator.SliceCursor;
 import dev.ebb.worker.format.Block;
 import dev.ebb.worker.format.Input;
 import dev.ebb.worker.topic.BatchDecoder;
@@ -31,7 +31,7 @@ public final class BlockReader {
 
   private final Block block;
   private final BatchDecoder batchDecoder;
-  private final Decoder handoffs = new Decoder(Bytes.EMPTY);
+  private final SliceCursor handoffs = new SliceCursor();
   private List<Message> messages = List.of();
   private int nextMessageIndex;
   private int messageCount;
@@ -45,7 +45,6 @@ public final class BlockReader {
   private int maxBatchSize = ChainExecutor.BATCH_SIZE;
   private @Nullable LongConsumer decodeObserver;
   private int nextInputIndex;
-  private int sliceVersion;
   private boolean isAtEnd;
 
   public BlockReader(Block block, BatchDecoder batchDecoder) {
@@ -109,11 +108,11 @@ public final class BlockReader {
       } else if (hasNextMessage()) {
         offerNextMessage(executor);
         count++;
-      } else if (handoffs.getRemaining() > 0) {
+      } else if (handoffs.hasNextHandoff()) {
         if (count > 0 && !executor.canExtendBatch(handoffs)) {
           break;
         }
-        count += executor.offerHandoffs(handoffs, sliceVersion, maxCount - count);
+        count += executor.offerHandoffs(handoffs, maxCount - count);
       } else if (nextInputIndex < block.inputs().size()) {
         Input input = block.inputs().get(nextInputIndex++);
         if (input instanceof Input.Parsed) {
@@ -208,10 +207,9 @@ public final class BlockReader {
     }
     Bytes payload = input.payload();
     if (input instanceof Input.Slice slice) {
-      sliceVersion = slice.version();
       long channel = Origin.SLICE.createPosition(slice.source().chain(), slice.source().shard());
       executor.setInputPosition(RecordPositions.derivePosition(channel, slice.sequence()), 0);
-      handoffs.reset(payload.array(), payload.offset(), payload.length());
+      handoffs.openSlice(payload, slice.version());
       return 0;
     }
     SourcePayload content =

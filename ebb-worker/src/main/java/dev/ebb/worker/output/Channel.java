@@ -1,6 +1,6 @@
 package dev.ebb.worker.output;
 
-import dev.ebb.api.codec.Encoder;
+import dev.ebb.api.codec.Bytes;
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.trace.Trace;
@@ -10,8 +10,6 @@ import dev.ebb.worker.format.Input;
 import dev.ebb.worker.format.TaskSnapshot;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Objects;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * earns credit for more, so that an overloaded target is not flooded with retransmissions.
  *
  * <p>A worker has thousands of channels, most of them outside the CPU's cache. So an idle one is a
- * single object, and a busy one allocates its buffer and queue anew.
+ * single object, and a busy one allocates its queue anew.
  */
 public final class Channel {
   /** Takes the slices that a channel sends. */
@@ -29,7 +27,6 @@ public final class Channel {
     void transmitSlice(Channel channel, Input.Slice slice, @Nullable Trace trace);
   }
 
-  private static final int SLICE_BYTES = 128 << 10;
   private static final long MIN_RETRY_DELAY_NANOS = Duration.ofMillis(10).toNanos();
   private static final long MAX_RETRY_DELAY_NANOS = Duration.ofMillis(160).toNanos();
   private static final long MAX_CREDIT_BYTES = 1L << 40;
@@ -64,9 +61,6 @@ public final class Channel {
   private final Outbox outbox;
   private final TaskId target;
   private @Nullable Backlog backlog;
-  private @Nullable Encoder openRecords;
-  private int openRecordCount;
-  private int reservedBytes;
   private @Nullable QueuedSlice oldest;
   private @Nullable QueuedSlice firstUnsent;
   private @Nullable QueuedSlice newest;
@@ -177,37 +171,12 @@ public final class Channel {
     }
   }
 
-  /** Announces a record of the current block, and returns whether it is the first. */
-  boolean reserveRecord(int byteCount) {
-    int prefixBytes = Math.ceilDiv(Integer.SIZE - Integer.numberOfLeadingZeros(byteCount | 1), 7);
-    reservedBytes += prefixBytes + byteCount;
-    return ++openRecordCount == 1;
-  }
-
-  /** Adds a record after its length. All of the block's must have been announced. */
-  void appendRecord(byte[] source, int offset, int byteCount) {
-    if (openRecords == null) {
-      openRecords = new Encoder(reservedBytes);
-      reservedBytes = 0;
-    }
-    openRecords.writeVarLong(byteCount);
-    openRecords.writeRaw(source, offset, byteCount);
-  }
-
-  /** Turns the open records into slices, which {@code consumer} must release. */
-  void finishBlock(TaskId source, int version, long originTimeMs, Consumer<QueuedSlice> consumer) {
-    RecordBuffer.splitIntoRuns(
-        Objects.requireNonNull(openRecords).asBytes(),
-        openRecordCount,
-        SLICE_BYTES,
-        (recordCount, records) -> {
-          var slice =
-              new Input.Slice(
-                  source, target, nextSequence++, version, recordCount, originTimeMs, records);
-          consumer.accept(addSlice(slice));
-        });
-    openRecords = null;
-    openRecordCount = 0;
+  /** Adds a slice of the finished block, which the caller must release. */
+  QueuedSlice addSlice(
+      TaskId source, int version, int recordCount, long originTimeMs, Bytes payload) {
+    return addSlice(
+        new Input.Slice(
+            source, target, nextSequence++, version, recordCount, originTimeMs, payload));
   }
 
   /** The refusals of an overloaded target block the outbox, wherever that target then runs. */

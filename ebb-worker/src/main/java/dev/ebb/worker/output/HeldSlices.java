@@ -8,11 +8,10 @@ import java.util.random.RandomGenerator;
 
 /** The slices of one block, which must not leave before that block is durable. */
 public final class HeldSlices {
-  private final List<Channel.QueuedSlice> slices;
+  private final List<Channel.QueuedSlice> slices = new ArrayList<>();
   private final long[] recordCountsByChain;
 
-  HeldSlices(int chainCount, int expectedSliceCount) {
-    slices = new ArrayList<>(expectedSliceCount);
+  HeldSlices(int chainCount) {
     recordCountsByChain = new long[chainCount];
   }
 

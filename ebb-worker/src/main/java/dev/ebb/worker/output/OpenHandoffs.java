@@ -2,51 +2,49 @@ package dev.ebb.worker.output;
 
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.runtime.operator.HandoffBuffer;
-import java.util.ArrayList;
-import java.util.List;
+import dev.ebb.runtime.operator.SliceWriter;
+import java.util.Queue;
+import java.util.concurrent.ArrayBlockingQueue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The records that the current block has sent to other tasks, in one sequence. Appending each to
  * its channel would miss the CPU's cache, since other tasks run between a block's batches.
  */
 final class OpenHandoffs {
+  /** Few of a worker's tasks are in a large block at once, and the others need no buffer. */
+  private static final Queue<HandoffBuffer> SPARE_BUFFERS = new ArrayBlockingQueue<>(16);
 
-  @FunctionalInterface
-  interface ChannelTable {
-    Channel getChannel(int targetChain, int targetShard);
-  }
-
-  private final HandoffBuffer records = new HandoffBuffer();
+  private @Nullable HandoffBuffer records;
 
   void addRecord(int targetChain, int targetShard, Encoder record) {
-    records.beginRecord().writeRaw(record.getArray(), 0, record.getSize());
-    records.finishRecord(targetChain, targetShard);
+    HandoffBuffer buffer = getBuffer();
+    buffer.beginGroup(targetChain, null);
+    buffer.beginRecord().writeRaw(record.getArray(), 0, record.getSize());
+    buffer.finishRecord(targetShard);
   }
 
   void addAll(HandoffBuffer handoffs) {
-    records.addAll(handoffs);
+    getBuffer().addAll(handoffs);
   }
 
-  /** Moves the records to their channels, and returns those in the order of their first records. */
-  List<Channel> distributeRecords(ChannelTable table) {
-    var channels = new ArrayList<Channel>();
-    int recordCount = records.getRecordCount();
-    for (int index = 0; index < recordCount; index++) {
-      Channel channel =
-          table.getChannel(records.getTargetChain(index), records.getTargetShard(index));
-      if (channel.reserveRecord(records.getLength(index))) {
-        channels.add(channel);
-      }
+  /** Turns the records into slices, and forgets them. */
+  void writeSlices(SliceWriter.SliceConsumer consumer) {
+    HandoffBuffer buffer = records;
+    if (buffer == null) {
+      return;
     }
-    byte[] array = records.getContent().array();
-    for (int index = 0, offset = 0; index < recordCount; index++) {
-      int length = records.getLength(index);
-      table
-          .getChannel(records.getTargetChain(index), records.getTargetShard(index))
-          .appendRecord(array, offset, length);
-      offset += length;
+    SliceWriter.writeSlices(buffer, consumer);
+    records = null;
+    buffer.clear();
+    SPARE_BUFFERS.offer(buffer);
+  }
+
+  private HandoffBuffer getBuffer() {
+    if (records == null) {
+      HandoffBuffer spare = SPARE_BUFFERS.poll();
+      records = spare == null ? new HandoffBuffer() : spare;
     }
-    records.clear();
-    return channels;
+    return records;
   }
 }

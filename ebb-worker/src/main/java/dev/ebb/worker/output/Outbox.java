@@ -129,13 +129,14 @@ public final class Outbox {
     // Only producers' records travel within the chain. A slice's time would circulate there
     // forever.
     long producedTimeMs = block.sampleOriginTimeMs(Input.Produced.class);
-    List<Channel> openChannels = openHandoffs.distributeRecords(this::getChannel);
-    var slices = new HeldSlices(channelsByTarget.length, openChannels.size());
-    for (Channel channel : openChannels) {
-      boolean isWithinChain = channel.getTarget().chain() == task.chain();
-      channel.finishBlock(
-          task, version, isWithinChain ? producedTimeMs : originTimeMs, slices::addSlice);
-    }
+    var slices = new HeldSlices(channelsByTarget.length);
+    openHandoffs.writeSlices(
+        (targetChain, targetShard, recordCount, payload) -> {
+          long timeMs = targetChain == task.chain() ? producedTimeMs : originTimeMs;
+          slices.addSlice(
+              getChannel(targetChain, targetShard)
+                  .addSlice(task, version, recordCount, timeMs, payload));
+        });
     return slices;
   }
 

@@ -34,7 +34,10 @@ public final class RecordBuffer {
     return recordCount == 0;
   }
 
-  /** Empties the buffer into runs that exceed {@code runBytes} by at most one record. */
+  /**
+   * Empties the buffer into runs that exceed {@code runBytes} by at most one record. No two runs
+   * share an array, so that each is freed by itself.
+   */
   public void drain(int runBytes, RunConsumer consumer) {
     splitIntoRuns(buffer.asBytes(), recordCount, runBytes, consumer);
     recordCount = 0;
@@ -42,8 +45,8 @@ public final class RecordBuffer {
     buffer = new Encoder(0);
   }
 
-  /** Like {@link #drain}. No two runs share an array, so that each is freed by itself. */
-  static void splitIntoRuns(Bytes records, int recordCount, int runBytes, RunConsumer consumer) {
+  private static void splitIntoRuns(
+      Bytes records, int recordCount, int runBytes, RunConsumer consumer) {
     Bytes rest = records;
     int restCount = recordCount;
     while (rest.length() > runBytes) {

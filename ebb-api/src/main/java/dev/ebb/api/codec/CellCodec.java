@@ -1,0 +1,40 @@
+package dev.ebb.api.codec;
+
+import dev.ebb.api.codec.CellLayout.Kind;
+
+/**
+ * Writes and reads the values of another codec in a {@link CellLayout}, straight from the accessors
+ * and into the constructors of their records. Pipelines have no use for this class.
+ *
+ * @param rows appends a row and what that points to. It reads the row at a decoder's position, from
+ *     a decoder that also covers the targets of its pointers.
+ */
+public record CellCodec(CellLayout layout, Codec<Object> rows) {
+  /** A part of {@code codec} that is no record, union or scalar takes one encoded cell. */
+  public static CellCodec of(Codec<?> codec) {
+    // The bytes of an opaque codec may depend on the codecs around it.
+    if (codec
+        .getSchema()
+        .streamParts()
+        .noneMatch(part -> part instanceof Schema.Opaque || part instanceof Schema.Document)) {
+      CellCodec derived = derive(codec);
+      if (derived.layout.getDescriptor().length() <= CellLayout.MAX_DESCRIPTOR_BYTES) {
+        return derived;
+      }
+    }
+    return new CellFields.Encoded(Kind.ENCODED, FunctionCodec.eraseType(codec)).toCodec();
+  }
+
+  /** Returns false if a row only wraps the usual encoding. */
+  public boolean hasTypedColumns() {
+    return layout.getColumnCount() != 1 || layout.getColumn(0).kind() != Kind.ENCODED;
+  }
+
+  /** Reuses the classes that were compiled for the records within {@code codec}. */
+  static CellCodec derive(Codec<?> codec) {
+    return switch (CellFields.unwrapCodec(codec)) {
+      case CodecHandles.Compiled compiled -> compiled.getCellCodec();
+      case Codec<?> other -> CellFields.createField(other).toCodec();
+    };
+  }
+}

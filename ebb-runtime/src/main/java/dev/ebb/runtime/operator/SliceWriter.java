@@ -1,0 +1,136 @@
+package dev.ebb.runtime.operator;
+
+import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.codec.Encoder;
+import dev.ebb.runtime.packing.ColumnPacker;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns the handoffs of one block into the payloads of slices, target by target. Each entry of a
+ * payload follows its length, and is a handoff in its usual encoding, or a {@link HandoffRun}.
+ *
+ * <p>A replay must end each slice at the same record, yet a changelog gives it encoded handoffs
+ * where the first run had rows. So only the sizes of the usual encodings decide that.
+ */
+public final class SliceWriter {
+  /** Receives the payload of a slice, in an array of its own. */
+  @FunctionalInterface
+  public interface SliceConsumer {
+    void acceptSlice(int targetChain, int targetShard, int recordCount, Bytes payload);
+  }
+
+  /** A slice ends with the record that takes it to this size. */
+  private static final int SLICE_BYTES = 128 << 10;
+
+  /** A smaller record counts with this size, so that a short row need not be measured. */
+  private static final int MIN_COUNTED_BYTES = 128;
+
+  /** Fewer rows do not repay their columns' headers, and are packed with their frame instead. */
+  private static final int MIN_RUN_RECORD_COUNT = 32;
+
+  /** Bounds what a reader unpacks at once. */
+  private static final int MAX_RUN_CELL_BYTES = 4 * SLICE_BYTES;
+
+  /** The most that a header and a send time take. */
+  private static final int MAX_PREFIX_BYTES = 35;
+
+  private static final int MAX_RETAINED_BYTES = 8 * SLICE_BYTES;
+  private static final ThreadLocal<@Nullable SliceWriter> WRITERS = new ThreadLocal<>();
+
+  private final Encoder payload = new Encoder();
+  private final Encoder entry = new Encoder();
+  private final int[] rowOffsets = new int[ColumnPacker.MAX_ROW_COUNT];
+
+  private final TargetSorter sorter = new TargetSorter();
+
+  private SliceWriter() {}
+
+  /** Passes on the slices of {@code handoffs}, in the order of their targets' first records. */
+  public static void writeSlices(HandoffBuffer handoffs, SliceConsumer consumer) {
+    SliceWriter writer = Objects.requireNonNullElseGet(WRITERS.get(), SliceWriter::new);
+    WRITERS.set(null); // A failure may leave it in any state.
+    writer.sorter.sortByTarget(
+        handoffs,
+        (indexes, start, end) -> writer.writeChannel(handoffs, indexes, start, end, consumer));
+    if (writer.payload.getArray().length + writer.sorter.getSizeBytes() <= MAX_RETAINED_BYTES) {
+      WRITERS.set(writer);
+    }
+  }
+
+  private void writeChannel(
+      HandoffBuffer handoffs, int[] indexes, int start, int end, SliceConsumer consumer) {
+    for (int first = start; first < end; ) {
+      int sliceEnd = findSliceEnd(handoffs, indexes, first, end);
+      payload.clear();
+      for (int next = first; next < sliceEnd; ) {
+        next = writeEntries(handoffs, indexes, next, sliceEnd);
+      }
+      consumer.acceptSlice(
+          handoffs.getTargetChain(indexes[first]),
+          handoffs.getTargetShard(indexes[first]),
+          sliceEnd - first,
+          Bytes.wrap(payload.toByteArray()));
+      first = sliceEnd;
+    }
+  }
+
+  private int findSliceEnd(HandoffBuffer handoffs, int[] indexes, int start, int end) {
+    int next = start;
+    for (int byteCount = 0; next < end && byteCount < SLICE_BYTES; next++) {
+      int length = handoffs.getLength(indexes[next]);
+      // A varint is at most a quarter longer than its cell.
+      byteCount +=
+          length + length / 4 + MAX_PREFIX_BYTES <= MIN_COUNTED_BYTES
+              ? MIN_COUNTED_BYTES
+              : Math.max(measureEncoding(handoffs, indexes[next]), MIN_COUNTED_BYTES);
+    }
+    return next;
+  }
+
+  private int measureEncoding(HandoffBuffer handoffs, int index) {
+    HandoffForm form = handoffs.findForm(index);
+    if (form == null) {
+      return handoffs.getLength(index);
+    }
+    entry.clear();
+    form.encodePrefix(entry);
+    return entry.getSize()
+        + form.layout().measureEncoding(handoffs.getArray(), handoffs.getOffset(index));
+  }
+
+  /** Appends some handoffs of one form from {@code start} on, and returns their end. */
+  private int writeEntries(HandoffBuffer handoffs, int[] indexes, int start, int end) {
+    byte[] array = handoffs.getArray();
+    HandoffForm form = handoffs.findForm(indexes[start]);
+    if (form == null) {
+      int length = handoffs.getLength(indexes[start]);
+      payload.writeVarLong(length);
+      payload.writeRaw(array, handoffs.getOffset(indexes[start]), length);
+      return start + 1;
+    }
+    // Runs of equal size leave no short remainder.
+    int maxCount = Math.ceilDiv(end - start, Math.ceilDiv(end - start, rowOffsets.length));
+    int count = 0;
+    int cellBytes = 0;
+    for (int groupIndex = handoffs.getGroupIndex(indexes[start]); count < maxCount; count++) {
+      int index = indexes[start + count];
+      if (handoffs.getGroupIndex(index) != groupIndex) {
+        break;
+      }
+      rowOffsets[count] = handoffs.getOffset(index);
+      cellBytes += handoffs.getLength(index);
+    }
+    if (count >= Math.max(MIN_RUN_RECORD_COUNT, form.layout().getDescriptor().length())
+        && cellBytes <= MAX_RUN_CELL_BYTES) {
+      entry.clear();
+      HandoffRun.writeRun(form, array, rowOffsets, count, cellBytes, entry);
+      payload.writeBytes(entry.asBytes());
+    } else {
+      for (int next = start; next < start + count; next++) {
+        payload.writeBytes(handoffs.encodeHandoff(indexes[next], entry).asBytes());
+      }
+    }
+    return start + count;
+  }
+}
