@@ -14,6 +14,7 @@ import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class LogWriterTest {
@@ -130,6 +131,43 @@ class LogWriterTest {
     }
 
     assertThat(listClosedNodeSets(cluster, writer)).containsOnly(List.of(0, 1, 2)).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 2, 260", "4, 3, 120", "6, 3, 120"})
+  void repeatedStallsOfReplicasDelayEntriesNoMoreThanTheFirst(
+      int nodeCount, int minCopyCount, long maxLatencyMs) {
+    var cluster = new TestCluster(6, nodeCount);
+    TestWriter writer = cluster.getNode(0).startWriter();
+    cluster.runForMs(500);
+    for (int round = 0; round < 12; round++) {
+      var machine = cluster.getNode(1 + round % (nodeCount - 1)).machine;
+      machine.pause();
+      cluster.runForMs(800);
+      machine.resume();
+      cluster.runForMs(3000);
+    }
+
+    assertThat(writer.maxLatencyMs).isLessThanOrEqualTo(maxLatencyMs);
+    assertThat(listClosedNodeSets(cluster, writer)).allMatch(set -> set.size() >= minCopyCount);
+    cluster.getNode(0).crashAndFence();
+    cluster.assertAcknowledgedEntriesAreReadable(writer);
+  }
+
+  @Test
+  void stopsLeavingReplicasIfAllOfThemOftenLag() {
+    var cluster = new TestCluster(6, 5);
+    TestWriter writer = cluster.getNode(0).startWriter();
+    cluster.runForMs(500);
+    for (int round = 0; round < 200; round++) {
+      var machine = cluster.getNode(1 + round % 4).machine;
+      machine.pause();
+      cluster.runForMs(110);
+      machine.resume();
+      cluster.runForMs(10);
+    }
+
+    assertThat(listClosedNodeSets(cluster, writer)).hasSizeLessThan(20);
   }
 
   @Test

@@ -10,8 +10,8 @@ import java.util.function.Predicate;
 
 /**
  * Finds the replicas that lag behind the others of their segment. It counts ticks and not time, so
- * a pause of the writer adds one tick at most. Its threshold rises with the lags that it sees and
- * with each detection, and decays while there are none.
+ * a pause of the writer adds one tick at most. Its threshold follows twice a high quantile of the
+ * lags, so frequent ones raise it, and a rare stall does not.
  */
 final class LagDetector {
   static final Duration TICK = Duration.ofMillis(20);
@@ -19,8 +19,8 @@ final class LagDetector {
   private static final double MIN_THRESHOLD_TICKS = 3;
   private static final double MAX_THRESHOLD_TICKS = 12;
 
-  /** Halves the threshold in about 230 commits. */
-  private static final double DECAY_PER_TICK = 0.997;
+  /** A long lag raises the threshold by a tick, and this many short ones take that back. */
+  private static final double SHORT_LAGS_PER_LONG_LAG = 64;
 
   /** Applies when two of three replicas lag, which suggests a cause on the writer's side. */
   private static final double SHARED_LAG_WEIGHT = 0.25;
@@ -52,12 +52,11 @@ final class LagDetector {
 
   /** Counts one tick, and returns the replicas that the writer should leave. */
   List<Incarnation> findSlowReplicas(OpenSegment segment, Predicate<Incarnation> isReplaceable) {
-    thresholdTicks = Math.max(MIN_THRESHOLD_TICKS, thresholdTicks * DECAY_PER_TICK);
     var slowReplicas = new ArrayList<Incarnation>();
     for (Incarnation replica : segment.getReplicas()) {
       Wait wait = waits.get(replica);
       if (wait == null || segment.getAcknowledgedEndIndex(replica) >= wait.endIndex) {
-        raiseThreshold(wait == null ? 0 : 2 * wait.lagTicks);
+        recordLag(wait == null ? 0 : wait.lagTicks);
         waits.put(replica, new Wait(segment.getSentEndIndex()));
         continue;
       }
@@ -69,7 +68,7 @@ final class LagDetector {
                   || isReplaceable.test(replica)))) {
         slowReplicas.add(replica);
         waits.remove(replica);
-        raiseThreshold(2 * thresholdTicks);
+        recordLag(wait.lagTicks);
       }
     }
     return slowReplicas;
@@ -86,7 +85,8 @@ final class LagDetector {
     return aheadCount == segment.getReplicas().size() - 1 ? 1 : SHARED_LAG_WEIGHT;
   }
 
-  private void raiseThreshold(double ticks) {
-    thresholdTicks = Math.clamp(ticks, thresholdTicks, MAX_THRESHOLD_TICKS);
+  private void recordLag(double lagTicks) {
+    double step = 2 * lagTicks > thresholdTicks ? 1 : -1 / SHORT_LAGS_PER_LONG_LAG;
+    thresholdTicks = Math.clamp(thresholdTicks + step, MIN_THRESHOLD_TICKS, MAX_THRESHOLD_TICKS);
   }
 }

@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
@@ -35,11 +36,10 @@ final class SparePlan {
     Set<String> silentZones = findSilentZones(placement, peers);
     Predicate<Member> isActive = member -> member.status() == Member.Status.ACTIVE;
     Predicate<Member> isUsable = isActive.and(member -> peers.isUsable(member.getIncarnation()));
+    Predicate<Member> isReachable =
+        isUsable.and(member -> !silentZones.contains(member.descriptor().getZoneName()));
     Predicate<Member> isHealthy =
-        isUsable.and(
-            member ->
-                !silentZones.contains(member.descriptor().getZoneName())
-                    && !peers.isQuarantined(member.getIncarnation()));
+        isReachable.and(member -> !peers.isQuarantined(member.getIncarnation()));
     List<Incarnation> spreadSet =
         toSortedIncarnations(
             placement.chooseMembers(
@@ -47,7 +47,20 @@ final class SparePlan {
                 Placement.REPLICA_COUNT,
                 isActive.and(
                     member -> !peers.hasFailedFor(member.getIncarnation(), SPREAD_TIMEOUT))));
-    List<Member> preferred = placement.chooseMembers(List.of(), Placement.REPLICA_COUNT, isHealthy);
+    // A replica that was slow a moment ago is better than only two copies, unless the writer could
+    // not leave it again.
+    boolean hasFurtherNode =
+        placement.chooseMembers(List.of(), Placement.REPLICA_COUNT + 1, isActive).size()
+            > Placement.REPLICA_COUNT;
+    Predicate<Member> isAcceptable = hasFurtherNode ? isReachable : isHealthy;
+    BiFunction<List<Member>, Predicate<Member>, List<Member>> completeSet =
+        (initial, isEligible) ->
+            placement.chooseMembers(
+                placement.chooseMembers(
+                    initial, Placement.REPLICA_COUNT, isEligible.and(isHealthy)),
+                Placement.REPLICA_COUNT,
+                isEligible.and(isAcceptable));
+    List<Member> preferred = completeSet.apply(List.of(), _ -> true);
     if (placement.isLessSpread(toSortedIncarnations(preferred), spreadSet)) {
       preferred = placement.chooseMembers(List.of(), Placement.REPLICA_COUNT, isUsable);
     }
@@ -68,10 +81,9 @@ final class SparePlan {
     sets.add(preferred);
     for (Member excluded : preferred) {
       List<Member> alternative =
-          placement.chooseMembers(
+          completeSet.apply(
               preferred.stream().filter(member -> !member.equals(excluded)).toList(),
-              Placement.REPLICA_COUNT,
-              isHealthy.and(member -> !member.equals(excluded)));
+              member -> !member.equals(excluded));
       if (alternative.size() == Placement.REPLICA_COUNT) {
         sets.add(alternative);
       }
