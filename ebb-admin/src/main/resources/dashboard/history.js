@@ -93,7 +93,7 @@ export function createCoresPanel({ status, period }) {
   ];
 }
 
-export function createCostPanel({ period: { cost } }) {
+export function createCostPanel({ period: { cost, bill } }) {
   if (!cost) {
     return [createCaption("no data")];
   }
@@ -109,6 +109,10 @@ export function createCostPanel({ period: { cost } }) {
       ["Object-store writes", formatCount(writes)],
       ["Object-store deletes", formatCount(deletes)],
       ["Between zones", formatBytes(cost.usage.cross_zone_bytes)],
+      ["Bill", bill.total.toFixed(2)],
+      ["Billed for cores", bill.cores.toFixed(2)],
+      ["Billed between zones", bill.cross_zone_traffic.toFixed(2)],
+      ["Billed for the store", (bill.object_reads + bill.object_writes).toFixed(2)],
       ["Recorded", `${cost.recorded_hours.toFixed(2)} hours`],
     ]),
   ];

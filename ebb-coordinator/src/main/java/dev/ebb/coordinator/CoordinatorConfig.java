@@ -1,5 +1,6 @@
 package dev.ebb.coordinator;
 
+import dev.ebb.cluster.control.Prices;
 import dev.ebb.planner.ScalingPolicy;
 import dev.ebb.planner.control.PlannerFactory;
 import java.time.Duration;
@@ -17,6 +18,7 @@ public record CoordinatorConfig(
     int maxWorkers,
     Duration latencyLimit,
     boolean keepsStandbys,
+    Prices prices,
     PlannerFactory plannerFactory) {
   /** Creates a configuration with standbys and {@link PlannerFactory#loadConfigured}. */
   public CoordinatorConfig(int minWorkers, int maxWorkers, Duration latencyLimit) {
@@ -25,6 +27,7 @@ public record CoordinatorConfig(
         maxWorkers,
         latencyLimit,
         /* keepsStandbys= */ true,
+        Prices.DEFAULT,
         PlannerFactory.loadConfigured());
   }
 
@@ -33,7 +36,13 @@ public record CoordinatorConfig(
   }
 
   public CoordinatorConfig withStandbys(boolean isEnabled) {
-    return new CoordinatorConfig(minWorkers, maxWorkers, latencyLimit, isEnabled, plannerFactory);
+    return new CoordinatorConfig(
+        minWorkers, maxWorkers, latencyLimit, isEnabled, prices, plannerFactory);
+  }
+
+  public CoordinatorConfig withPrices(Prices newPrices) {
+    return new CoordinatorConfig(
+        minWorkers, maxWorkers, latencyLimit, keepsStandbys, newPrices, plannerFactory);
   }
 
   /** Returns the operator's limits, raised to {@code requiredWorkerCount} where they are lower. */

@@ -87,7 +87,7 @@ final class Monitor {
     this.migrations = migrations;
     latencyLimit = config.latencyLimit();
     objectStore = new MonitoredObjectStore(environment.objectStore());
-    timeline = new Timeline(loop, objectStore);
+    timeline = new Timeline(loop, objectStore, config.prices());
     events = new EventRecorder(loop, state, timeline, fencingReasons);
     sampler = new Sampler(loop, state.getMembership(), config.minWorkers());
     diagnostician = new Diagnostician(latencyLimit);

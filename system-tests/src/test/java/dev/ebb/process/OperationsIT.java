@@ -138,6 +138,7 @@ class OperationsIT {
             "marker failure",
             "marker election",
             "of static provisioning",
+            "Billed between zones",
             "class=\"point\"");
     assertThat(Browser.renderPage(directory, url + "#day=2020-01-01"))
         .contains("no data")
@@ -148,6 +149,8 @@ class OperationsIT {
     assertThat(history.at("/samples/0/time_ms").asLong()).isEqualTo(firstTimeMs);
     assertThat(history.at("/cost/usage/cross_zone_bytes").asLong()).isPositive();
     assertThat(history.at("/cost/usage/object_writes").asLong()).isPositive();
+    assertThat(history.at("/bill/cores").asDouble())
+        .isEqualTo(0.058 * history.at("/cost/core_hours").asDouble());
 
     cluster.startCoordinator(leader, "after-kill");
     cluster.waitForText(leader, "/ready", "ready\n");

@@ -13,25 +13,24 @@ import java.util.Optional;
 public final class AdminClient implements AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
-  private final HttpRequest request;
+  private final URI adminUri;
+  private final Credentials credentials;
   private final HttpClient httpClient;
 
   public AdminClient(URI adminUri, Credentials credentials) throws IOException {
-    request = credentials.createRequest(adminUri.resolve("/status")).timeout(TIMEOUT).build();
+    this.adminUri = adminUri;
+    this.credentials = credentials;
     httpClient = credentials.createHttpClient();
   }
 
   /** Returns nothing while the cluster cannot answer, as during the election of a leader. */
   Optional<ClusterStatus> fetchStatus() throws InterruptedException {
-    try {
-      HttpResponse<String> response =
-          httpClient.send(request, HttpResponse.BodyHandlers.ofString());
-      return response.statusCode() == 200
-          ? Optional.of(ClusterStatus.parse(response.body()))
-          : Optional.empty();
-    } catch (IOException _) {
-      return Optional.empty();
-    }
+    return fetchBody("/status").map(ClusterStatus::parse);
+  }
+
+  Optional<Bill> fetchBill(long startTimeMillis, long endTimeMillis) throws InterruptedException {
+    return fetchBody("/history?start_ms=" + startTimeMillis + "&end_ms=" + endTimeMillis)
+        .flatMap(Bill::parse);
   }
 
   /** Waits until every task of the cluster runs, and returns the status that says so. */
@@ -46,11 +45,23 @@ public final class AdminClient implements AutoCloseable {
     }
     throw new IOException(
         "%s did not report a ready cluster within %d s"
-            .formatted(request.uri(), timeout.toSeconds()));
+            .formatted(adminUri.resolve("/status"), timeout.toSeconds()));
   }
 
   @Override
   public void close() {
     httpClient.shutdownNow();
+  }
+
+  private Optional<String> fetchBody(String path) throws InterruptedException {
+    try {
+      HttpRequest request =
+          credentials.createRequest(adminUri.resolve(path)).timeout(TIMEOUT).build();
+      HttpResponse<String> response =
+          httpClient.send(request, HttpResponse.BodyHandlers.ofString());
+      return response.statusCode() == 200 ? Optional.of(response.body()) : Optional.empty();
+    } catch (IOException _) {
+      return Optional.empty();
+    }
   }
 }

@@ -1,11 +1,13 @@
 package dev.ebb.benchmarks.cluster;
 
 import dev.ebb.benchmarks.workload.LoadClock;
+import dev.ebb.benchmarks.workload.Workload;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.DoubleSupplier;
@@ -60,6 +62,13 @@ public final class ClusterMonitor {
             clusterCpuSeconds.getAsDouble(),
             CpuTime.readProcess(ProcessHandle.current()).ownSeconds(),
             status.workerCount()));
+  }
+
+  /** Returns the cluster's own bill for the timed phase, which must have ended. */
+  public Optional<Bill> fetchBill(Workload workload) throws InterruptedException {
+    return admin.fetchBill(
+        loadStartTimeMillis + workload.getWarmUpMillis(),
+        loadStartTimeMillis + workload.getEndMillis());
   }
 
   public UsageHistory getHistory() {

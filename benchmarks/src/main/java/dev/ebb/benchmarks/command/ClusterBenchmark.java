@@ -4,6 +4,7 @@ import dev.ebb.benchmarks.checker.Checker;
 import dev.ebb.benchmarks.checker.LatencyRecorder;
 import dev.ebb.benchmarks.checker.LatencyTrace;
 import dev.ebb.benchmarks.checker.Verdict;
+import dev.ebb.benchmarks.cluster.Bill;
 import dev.ebb.benchmarks.cluster.ClusterMonitor;
 import dev.ebb.benchmarks.cluster.CpuSet;
 import dev.ebb.benchmarks.cluster.Fault;
@@ -18,6 +19,7 @@ import dev.ebb.benchmarks.workload.Workload;
 import java.io.IOException;
 import java.io.Writer;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 
 /** Starts a local cluster, runs a checked workload against it, and prints what that cost. */
@@ -33,6 +35,7 @@ record ClusterBenchmark(
       LatencyRecorder latency,
       Generator generator,
       ClusterMonitor monitor,
+      Optional<Bill> bill,
       double busyShare) {}
 
   /** Returns the exit code. */
@@ -99,13 +102,20 @@ record ClusterBenchmark(
       for (FaultInjector.Injection injection : injector.getInjections()) {
         Report.printStall(injection, latency.getStalls(), clock);
       }
-      return new Result(verdict, latency, generator, monitor, busyShare.getBusyShare());
+      return new Result(
+          verdict,
+          latency,
+          generator,
+          monitor,
+          monitor.fetchBill(workload),
+          busyShare.getBusyShare());
     }
   }
 
   private void printCost(Result result) {
     var report = new UsageReport(workload, result.latency(), result.monitor());
     report.printUsage();
+    result.bill().ifPresent(bill -> Report.printLine("%s", bill.describe()));
     UsageHistory.Usage usage = report.getUsage();
     double seconds = (report.getEndMillis() - workload.getWarmUpMillis()) / 1e3;
     Report.printLine(

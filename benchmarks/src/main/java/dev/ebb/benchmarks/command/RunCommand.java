@@ -96,6 +96,7 @@ public final class RunCommand implements Callable<Integer> {
           Report.printLatency(latency);
         } else {
           new UsageReport(workload, latency, monitor).printUsage();
+          monitor.fetchBill(workload).ifPresent(bill -> Report.printLine("%s", bill.describe()));
         }
         if (!start.hasSeparateChecker) {
           Report.printGenerator(generator);

@@ -4,6 +4,7 @@ import dev.ebb.admin.http.Json;
 import dev.ebb.cli.client.AdminClient;
 import dev.ebb.cli.client.UrlOption;
 import dev.ebb.cluster.control.BilledUsage;
+import dev.ebb.coordinator.timeline.Bill;
 import dev.ebb.coordinator.timeline.Event;
 import dev.ebb.coordinator.timeline.History;
 import java.io.IOException;
@@ -53,7 +54,8 @@ public final class HistoryCommand implements Callable<Integer> {
 
   private static void printHistory(History history) {
     History.Cost cost = history.cost();
-    if (cost == null) {
+    Bill bill = history.bill();
+    if (cost == null || bill == null) {
       System.out.println("no data");
       return;
     }
@@ -69,6 +71,13 @@ public final class HistoryCommand implements Callable<Integer> {
         "object store   %,d reads, %,d writes, %,d deletes%n",
         usage.objectReads(), usage.objectWrites(), usage.objectDeletes());
     System.out.printf("between zones  %,.1f MiB%n", usage.crossZoneBytes() / (double) (1 << 20));
+    System.out.printf(
+        "bill           %,.2f: cores %,.2f, between zones %,.2f, reads %,.2f, writes %,.2f%n",
+        bill.total(),
+        bill.cores(),
+        bill.crossZoneTraffic(),
+        bill.objectReads(),
+        bill.objectWrites());
     System.out.printf(
         "late windows   %,d%n%n",
         history.events().stream().filter(event -> event.kind().equals(Event.LATE)).count());

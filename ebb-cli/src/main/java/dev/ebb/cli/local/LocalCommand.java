@@ -111,6 +111,7 @@ public final class LocalCommand implements Callable<Integer> {
     int cpuCount =
         cpuSet != null ? cpuSet.cpus().size() : Runtime.getRuntime().availableProcessors();
     WorkerRange workers = scalingOptions.getWorkerRange(cpuCount);
+    var _ = scalingOptions.getPrices(); // Refuses a wrong one before any node starts.
     Ports.checkRange("--port", kafkaPort, 1);
     Ports.checkRange("--http-port", httpPort, 0);
     if (cpuSet != null) {

@@ -263,7 +263,8 @@ public final class NodeCommand implements Callable<Integer> {
     WorkerRange workers = scalingOptions.getWorkerRange(DEFAULT_MAX_WORKERS);
     var config =
         new CoordinatorConfig(workers.min(), workers.max(), scalingOptions.getLatencyLimit())
-            .withStandbys(scalingOptions.keepsStandbys());
+            .withStandbys(scalingOptions.keepsStandbys())
+            .withPrices(scalingOptions.getPrices());
     Supplier<ClusterSeed> seed = prepareSeed(store, identity, workers.max());
 
     var loop = new NettyEventLoop("coordinator", Failures::halt);

@@ -1,9 +1,11 @@
 package dev.ebb.cli.options;
 
+import dev.ebb.cluster.control.Prices;
 import dev.ebb.cluster.system.ConfigurationException;
 import java.time.Duration;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The limits within which the coordinators choose the worker count. */
@@ -49,6 +51,8 @@ public final class ScalingOptions {
       description = "Keep no standbys of tasks. Moves and failovers then take seconds.")
   private boolean omitsStandbys;
 
+  @Mixin private PriceOptions priceOptions = new PriceOptions();
+
   public WorkerRange getWorkerRange(int defaultMaxWorkers) {
     if (workerCount != null && (minWorkers != null || maxWorkers != null)) {
       throw new ConfigurationException("--workers excludes --min-workers and --max-workers");
@@ -78,6 +82,10 @@ public final class ScalingOptions {
 
   public Duration getProvisionDelay() {
     return provisionDelay;
+  }
+
+  public Prices getPrices() {
+    return priceOptions.getPrices();
   }
 
   public boolean keepsStandbys() {

@@ -2,6 +2,7 @@ package dev.ebb.coordinator.timeline;
 
 import dev.ebb.cluster.control.BilledUsage;
 import dev.ebb.cluster.control.CallDescriptions;
+import dev.ebb.cluster.control.Prices;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
@@ -13,10 +14,16 @@ import org.jspecify.annotations.Nullable;
  * The cluster's costs and events from {@code startMs} to before {@code endMs}.
  *
  * @param cost null if nothing was recorded
+ * @param bill null with {@code cost}
  * @param samples oldest first; a time without a leader has none
  */
 public record History(
-    long startMs, long endMs, @Nullable Cost cost, List<Sample> samples, List<Event> events) {
+    long startMs,
+    long endMs,
+    @Nullable Cost cost,
+    @Nullable Bill bill,
+    List<Sample> samples,
+    List<Event> events) {
   public static final Duration MAX_DURATION = Duration.ofDays(2);
 
   static final int MAX_SAMPLE_COUNT = 360;
@@ -43,7 +50,7 @@ public record History(
     }
   }
 
-  static History summarizePages(Collection<Page> pages, long startMs, long endMs) {
+  static History summarizePages(Collection<Page> pages, long startMs, long endMs, Prices prices) {
     List<Sample> samples =
         pages.stream()
             .flatMap(page -> page.samples().stream())
@@ -64,7 +71,8 @@ public record History(
                         CallDescriptions.redactUserData(event.description())))
             .toList();
     Cost cost = samples.stream().reduce(Sample::mergeWith).map(Cost::of).orElse(null);
-    return new History(startMs, endMs, cost, downsample(samples), events);
+    Bill bill = cost == null ? null : Bill.of(cost, prices);
+    return new History(startMs, endMs, cost, bill, downsample(samples), events);
   }
 
   private static List<Sample> downsample(List<Sample> samples) {

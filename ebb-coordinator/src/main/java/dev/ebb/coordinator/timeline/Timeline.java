@@ -1,5 +1,6 @@
 package dev.ebb.coordinator.timeline;
 
+import dev.ebb.cluster.control.Prices;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.ObjectStore;
 import java.time.Duration;
@@ -29,6 +30,7 @@ public final class Timeline {
 
   private final EventLoop loop;
   private final PageStore store;
+  private final Prices prices;
 
   /** This leader's latest pages, of which the last is open. */
   private final List<RecentPage> recentPages = new ArrayList<>();
@@ -48,8 +50,9 @@ public final class Timeline {
     }
   }
 
-  public Timeline(EventLoop loop, ObjectStore objectStore) {
+  public Timeline(EventLoop loop, ObjectStore objectStore, Prices prices) {
     this.loop = loop;
+    this.prices = prices;
     store = new PageStore(objectStore);
     nextWriteNanos = loop.getNanoTime();
   }
@@ -82,7 +85,8 @@ public final class Timeline {
               var pagesById = new TreeMap<Long, Page>();
               days.forEach(day -> day.join().forEach(page -> pagesById.put(page.id(), page)));
               recentPages.forEach(recent -> pagesById.put(recent.page.id(), recent.page.copy()));
-              return loop.offload(() -> History.summarizePages(pagesById.values(), startMs, endMs));
+              return loop.offload(
+                  () -> History.summarizePages(pagesById.values(), startMs, endMs, prices));
             },
             loop);
   }

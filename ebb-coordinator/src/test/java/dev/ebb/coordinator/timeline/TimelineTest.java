@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import dev.ebb.cluster.control.BilledUsage;
+import dev.ebb.cluster.control.Prices;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.simulation.Simulation;
 import java.time.Duration;
@@ -11,6 +12,7 @@ import org.junit.jupiter.api.Test;
 
 class TimelineTest {
   private static final long DAY_MS = Duration.ofDays(1).toMillis();
+  private static final Prices PRICES = new Prices(0.5, 1e9, 2e6, 4e6);
 
   private final Simulation simulation = new Simulation(1);
   private final EventLoop loop = simulation.addMachine("leader").getLoop();
@@ -29,6 +31,24 @@ class TimelineTest {
   }
 
   @Test
+  void billsEachItemAtItsPrice() {
+    long startMs = loop.getWallTimeMs();
+    recordHours(10, 3, 3);
+
+    Bill bill = readDay(startMs).bill();
+
+    assertThat(
+            new double[] {
+              bill.cores(),
+              bill.crossZoneTraffic(),
+              bill.objectReads(),
+              bill.objectWrites(),
+              bill.total()
+            })
+        .containsExactly(new double[] {15, 40, 20, 80, 155}, within(1e-9));
+  }
+
+  @Test
   void doesNotCountIdleWorkersTowardsStaticProvisioning() {
     long startMs = loop.getWallTimeMs();
     recordHours(9, 2, 2);
@@ -41,7 +61,7 @@ class TimelineTest {
   }
 
   private void recordHours(int hourCount, int cores, int neededCores) {
-    var timeline = new Timeline(loop, simulation.getObjectStore());
+    var timeline = new Timeline(loop, simulation.getObjectStore(), PRICES);
     for (int hour = 0; hour < hourCount; hour++) {
       timeline.addSample(
           new Sample(
@@ -59,6 +79,7 @@ class TimelineTest {
 
   private History readDay(long startMs) {
     return simulation.await(
-        new Timeline(loop, simulation.getObjectStore()).readHistory(startMs, startMs + DAY_MS));
+        new Timeline(loop, simulation.getObjectStore(), PRICES)
+            .readHistory(startMs, startMs + DAY_MS));
   }
 }
