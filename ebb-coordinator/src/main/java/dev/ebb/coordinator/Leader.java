@@ -70,6 +70,7 @@ final class Leader implements Sessions.WorkerListener, AutoCloseable {
   private final MigrationScheduler migrations;
   private final Provisioning provisioning;
   private final Scaler scaler;
+  private final LoadShedder shedder;
   private final OperatorService operatorService;
   private final Monitor monitor;
   private final TableLoads tableLoads;
@@ -144,6 +145,7 @@ final class Leader implements Sessions.WorkerListener, AutoCloseable {
         new Provisioning(
             loop, state, verifier, proposer, environment.provisioner(), sessions::isConnected);
     scaler = new Scaler(loop, state, proposer, provisioning);
+    shedder = new LoadShedder(loop, state.getOwnerships(), reports, standbys, migrations);
     operatorService =
         new OperatorService(state, proposer, reports, logMaintenance, coordinators, config);
     monitor =
@@ -287,6 +289,11 @@ final class Leader implements Sessions.WorkerListener, AutoCloseable {
 
   private Duration getFlushInterval() {
     return plan.flushInterval();
+  }
+
+  @Override
+  public void onOverloaded(Incarnation worker, ControlMessage.Overloaded overload) {
+    shedder.shedLoad(worker, overload);
   }
 
   @Override

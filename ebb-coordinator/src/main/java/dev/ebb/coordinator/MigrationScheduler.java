@@ -153,6 +153,16 @@ final class MigrationScheduler {
     }
   }
 
+  /** Starts a move to the task's ready standby, outside the plan and the limits. */
+  boolean tryStartUrgentMove(Route source, Incarnation target) {
+    var move = new Move(source, target);
+    boolean canStart = isFreeToMove(source) && !isObsolete(move);
+    if (canStart) {
+      startMigration(move);
+    }
+    return canStart;
+  }
+
   private boolean needsSeed(Move move) {
     return !move.target().equals(standbys.findReadyStandby(move.source()));
   }

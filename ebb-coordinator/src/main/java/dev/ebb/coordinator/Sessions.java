@@ -90,6 +90,8 @@ final class Sessions implements Receiver<ControlMessage>, FailureDetector.Messen
 
     void onMigrationAborted(ControlMessage.MigrationAborted abort);
 
+    void onOverloaded(Incarnation worker, ControlMessage.Overloaded overload);
+
     void onStandbysReady(Incarnation worker, List<Route> sources);
   }
 
@@ -280,6 +282,8 @@ final class Sessions implements Receiver<ControlMessage>, FailureDetector.Messen
       case ControlMessage.ClientActivity activity when session.incarnation != null ->
           detector.getClientReachability().recordActivity(session.incarnation, activity);
       case ControlMessage.MigrationAborted abort -> listener.onMigrationAborted(abort);
+      case ControlMessage.Overloaded overload when session.incarnation != null ->
+          listener.onOverloaded(session.incarnation, overload);
       case ControlMessage.ReadyStandbys(List<Route> sources) when session.incarnation != null ->
           listener.onStandbysReady(session.incarnation, sources);
       case ControlMessage.Blocked(String call) when session.incarnation != null ->

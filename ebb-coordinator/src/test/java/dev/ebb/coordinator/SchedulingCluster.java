@@ -35,6 +35,7 @@ final class SchedulingCluster {
   final Simulation simulation = new Simulation(1);
   final MigrationScheduler migrations;
   final StandbyPlacement standbys;
+  final LoadShedder shedder;
 
   /** The moves in progress. */
   final List<Migrate> requests = new ArrayList<>();
@@ -61,6 +62,7 @@ final class SchedulingCluster {
     standbys = new StandbyPlacement(loop, state, reports, limits, this::recordMessage);
     migrations =
         new MigrationScheduler(loop, state, reports, limits, standbys, this::recordMessage);
+    shedder = new LoadShedder(loop, state.getOwnerships(), reports, standbys, migrations);
   }
 
   /** Creates settled workers that each have {@code tasksPerWorker} equal tasks. */

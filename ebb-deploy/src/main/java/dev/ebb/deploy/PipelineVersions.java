@@ -50,6 +50,7 @@ public final class PipelineVersions {
   private final int coreCount;
   private Deployment current;
   private Set<Integer> promptSenders;
+  private Set<Integer> promptTargets;
 
   /** Kept apart, since its version number may go to another deployment. */
   private @Nullable CandidateLoad candidate;
@@ -66,6 +67,7 @@ public final class PipelineVersions {
     this.loader = new VersionLoader(new ContentStore(store), loader);
     current = deployment;
     promptSenders = deployment.layout().findPromptSenders();
+    promptTargets = deployment.layout().findPromptTargets();
     LoadedPipeline loaded = loader.loadPipeline(deployment);
     coreCount = loaded.topologies().size();
     loadsByVersion.put(deployment.getVersion(), CompletableFuture.completedFuture(loaded));
@@ -87,6 +89,11 @@ public final class PipelineVersions {
   /** See {@link Layout#findPromptSenders}. */
   public boolean isPromptSender(int chain) {
     return promptSenders.contains(chain);
+  }
+
+  /** See {@link Layout#findPromptTargets}. */
+  public boolean isPromptTarget(int chain) {
+    return promptTargets.contains(chain);
   }
 
   /**
@@ -183,6 +190,7 @@ public final class PipelineVersions {
     current = deployment;
     unrepeatableChains.clear();
     promptSenders = deployment.layout().findPromptSenders();
+    promptTargets = deployment.layout().findPromptTargets();
     if (candidate != null && candidate.deployment.equals(deployment)) {
       addLoad(deployment.getVersion(), candidate.result);
       candidate = null;

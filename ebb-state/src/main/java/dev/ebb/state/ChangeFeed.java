@@ -30,6 +30,12 @@ public interface ChangeFeed extends AutoCloseable {
    */
   Bytes readChunk(int maxBytes) throws IOException;
 
+  /**
+   * Returns a chunk of the stored entries that the task has begun to read, which the standby would
+   * miss after its promotion. It is empty if there are none, or while a delta is unread.
+   */
+  Bytes readNewlyHotEntries(int maxBytes);
+
   /** Returns the last cut whose chunks have all been read, or 0. */
   long getLastReadCut();
 
@@ -40,10 +46,9 @@ public interface ChangeFeed extends AutoCloseable {
   long getRemainingHotBytes();
 
   /**
-   * While true, as before a move, the hot entries also include those that have become hot since the
-   * seed and are not in the committed working set. The standby would miss them after its promotion.
+   * Returns whether the store may have uploaded objects that no committed checkpoint has listed.
    */
-  void setFollowingHotEntries(boolean isFollowing);
+  boolean hasUnlistedObjects();
 
   /** Makes the store unwritable while {@link #getBacklogBytes} exceeds {@code byteCount}. */
   void limitBacklogBytes(long byteCount);

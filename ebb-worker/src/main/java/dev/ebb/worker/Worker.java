@@ -244,6 +244,7 @@ public final class Worker implements AutoCloseable {
             control.getSelf().getIncarnation(),
             Compression.createCompressor(environment.isSingleMachine()),
             control::getFlushInterval,
+            versions::isPromptTarget,
             this::flushHandoffs);
     var background = new BackgroundScheduler(loop);
     var stateEngine =
@@ -344,6 +345,7 @@ public final class Worker implements AutoCloseable {
 
   private void tick() {
     watchdog.recordTick();
+    migrations.tick();
     watermarks.tick();
     standbys.tick();
     table.tick();

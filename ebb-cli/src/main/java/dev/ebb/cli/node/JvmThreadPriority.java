@@ -13,6 +13,7 @@ import java.lang.invoke.MethodHandle;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,6 +33,13 @@ public final class JvmThreadPriority {
   /** Leaves the compiler a quarter of a contended core, so that an overloaded worker warms up. */
   private static final int NICE_INCREMENT = 5;
 
+  /**
+   * Leaves it 6% in all. With far less, callers spin while it is preempted: see
+   * journal/decisions/latency-tail.md.
+   */
+  private static final int WARM_COMPILER_NICE_INCREMENT = 7;
+
+  private static final String COMPILER_NAME = "C2 CompilerThre";
   private static final int PRIO_PROCESS = 0;
 
   /**
@@ -43,16 +51,25 @@ public final class JvmThreadPriority {
 
   /** Lowers the threads that exist. Those that they start later inherit the priority. */
   public static void lowerBackgroundThreads() {
+    lowerThreads(List.of(COMPILER_NAME, "G1 Conc#"), NICE_INCREMENT);
+  }
+
+  /** Lowers the compiler further, once the code that matters is compiled. */
+  static void lowerWarmCompiler() {
+    lowerThreads(List.of(COMPILER_NAME), WARM_COMPILER_NICE_INCREMENT);
+  }
+
+  private static void lowerThreads(List<String> namePrefixes, int niceIncrement) {
     try (Stream<Path> threads = Files.list(Path.of("/proc/self/task"));
         Arena arena = Arena.ofConfined()) {
       MethodHandle getPriority = linkFunction("getpriority", JAVA_INT, JAVA_INT);
       MethodHandle setPriority = linkFunction("setpriority", JAVA_INT, JAVA_INT, JAVA_INT);
       MethodHandle setScheduler = linkFunction("sched_setscheduler", JAVA_INT, JAVA_INT, ADDRESS);
       MemorySegment staticPriority = arena.allocateFrom(JAVA_INT, 0);
-      for (Path thread : threads.filter(JvmThreadPriority::isBackgroundThread).toList()) {
+      for (Path thread : threads.filter(each -> hasName(each, namePrefixes)).toList()) {
         int threadId = Integer.parseInt(thread.getFileName().toString());
         int nice = (int) getPriority.invokeExact(PRIO_PROCESS, threadId);
-        var _ = (int) setPriority.invokeExact(PRIO_PROCESS, threadId, nice + NICE_INCREMENT);
+        var _ = (int) setPriority.invokeExact(PRIO_PROCESS, threadId, nice + niceIncrement);
         var _ = (int) setScheduler.invokeExact(threadId, SCHED_BATCH, staticPriority);
       }
     } catch (Throwable failure) {
@@ -60,10 +77,10 @@ public final class JvmThreadPriority {
     }
   }
 
-  private static boolean isBackgroundThread(Path thread) {
+  private static boolean hasName(Path thread, List<String> prefixes) {
     try {
       String name = Files.readString(thread.resolve("comm"), StandardCharsets.ISO_8859_1);
-      return name.startsWith("C2 CompilerThre") || name.startsWith("G1 Conc#");
+      return prefixes.stream().anyMatch(name::startsWith);
     } catch (IOException _) {
       return false; // The thread has exited.
     }

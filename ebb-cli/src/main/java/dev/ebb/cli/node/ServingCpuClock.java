@@ -57,6 +57,11 @@ final class ServingCpuClock {
   private long normalCompilerTicks;
   private long backgroundTicks;
 
+  /** Returns whether this process may run on only one CPU. */
+  static boolean hasSingleCpu() {
+    return findOnlyCpu() != null;
+  }
+
   CpuTime getCpuTime() {
     sampleThreads();
     return new CpuTime(

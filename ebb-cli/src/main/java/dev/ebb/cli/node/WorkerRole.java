@@ -80,6 +80,16 @@ final class WorkerRole {
     this.topicClient = topicClient;
     this.options = options;
     SpeculationHeapGuard.start(systemLoop::getHeapUsage);
+    if (ServingCpuClock.hasSingleCpu()) {
+      loop.execute(
+          new CompilerShare(
+                  loop,
+                  loop::getBusyNanos,
+                  cpuClock::getCompilerNanos,
+                  LockSupport::parkNanos,
+                  JvmThreadPriority::lowerWarmCompiler)
+              ::start);
+    }
     boolean isSingleMachine = network.getAddress().isLoopback();
     warmUpRunner =
         WarmUpRun.createRunner(

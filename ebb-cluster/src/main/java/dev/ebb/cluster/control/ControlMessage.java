@@ -117,6 +117,14 @@ public sealed interface ControlMessage {
   record Migrate(TaskId task, int epoch, Incarnation target, long attemptId, long timeoutMs)
       implements ControlMessage {}
 
+  /**
+   * Asks to move tasks off the sender, whose tasks have been runnable without a break for {@code
+   * durationMs}.
+   *
+   * @param queueDelayMs the age of its oldest input that waits for the CPU
+   */
+  record Overloaded(long durationMs, long queueDelayMs) implements ControlMessage {}
+
   record MigrationAborted(TaskId task, long attemptId, String reason) implements ControlMessage {}
 
   /**

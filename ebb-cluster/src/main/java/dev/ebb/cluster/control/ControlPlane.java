@@ -100,6 +100,9 @@ public interface ControlPlane extends MetadataClient, CatalogClient {
   /** Sends {@code abort} to the leader, or discards it if there is none. */
   void reportAbort(ControlMessage.MigrationAborted abort);
 
+  /** Sends {@code overload} to the leader, or discards it if there is none. */
+  default void reportOverload(ControlMessage.Overloaded overload) {}
+
   /** Keeps this leader and all later ones informed of the standbys that are ready here. */
   default void reportStandbys(ControlMessage.ReadyStandbys standbys) {}
 

@@ -309,6 +309,11 @@ public final class CoordinatorClient implements ControlPlane, AutoCloseable {
   }
 
   @Override
+  public void reportOverload(ControlMessage.Overloaded overload) {
+    leader.send(overload);
+  }
+
+  @Override
   public void reportStandbys(ControlMessage.ReadyStandbys standbys) {
     readyStandbys = standbys;
     leader.send(standbys);

@@ -378,6 +378,14 @@ public record Layout(
         .collect(Collectors.toSet());
   }
 
+  /** Returns the chains with an input that no combining stage has delayed. */
+  public Set<Integer> findPromptTargets() {
+    return links.stream()
+        .filter(link -> link.entersChain(link.targetChain) && !isCombined(link))
+        .map(Link::targetChain)
+        .collect(Collectors.toSet());
+  }
+
   private int[] computeDepths() {
     int[] depths = new int[chains.size()];
     for (int chain = 0; chain < depths.length; chain++) {

@@ -65,8 +65,17 @@ public final class HotEntries {
 
   /** Returns a copy of the entry of {@code key}, or null unless it is cached and unchanged. */
   public @Nullable EntryCursor findUnchangedEntry(Bytes key) {
+    return copyEntry(key, flushCountAtScan);
+  }
+
+  /** Returns a copy of the entry of {@code key}, or null unless it is cached and not dirty. */
+  public @Nullable EntryCursor findCleanEntry(Bytes key) {
+    return copyEntry(key, Integer.MAX_VALUE);
+  }
+
+  private @Nullable EntryCursor copyEntry(Bytes key, int maxFlushNumber) {
     long entry = findEntry(key);
-    if (entry == CacheEntry.NONE || !isFlushedBy(entry, flushCountAtScan)) {
+    if (entry == CacheEntry.NONE || !isFlushedBy(entry, maxFlushNumber)) {
       return null;
     }
     var encoded = new Encoder(CacheEntry.getSize(entry));

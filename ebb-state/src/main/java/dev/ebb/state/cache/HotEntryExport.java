@@ -29,8 +29,6 @@ public final class HotEntryExport {
   private final HashIndex index;
   private final ArrayDeque<LoadedEntry> loadedEntries = new ArrayDeque<>();
   private Predicate<Bytes> isOmitted = _ -> false;
-  private int smallEntryHotTimeUnits = SMALL_ENTRY_HOT_TIME_UNITS;
-  private int maxFlushNumber = Integer.MAX_VALUE;
   private long loadedBytes;
   private long unscannedBytes;
   private int scanOffset;
@@ -46,15 +44,6 @@ public final class HotEntryExport {
   /** Has the scan for hot entries skip the keys that the target gets elsewhere. */
   public void omitCleanEntries(Predicate<Bytes> isOmitted) {
     this.isOmitted = isOmitted;
-  }
-
-  /**
-   * Has the scan skip what a standby has received since its seed, which preceded the flushes after
-   * {@code flushCount}: their entries, and the small ones that have been idle for long.
-   */
-  public void limitToRecentReads(int flushCount) {
-    maxFlushNumber = flushCount;
-    smallEntryHotTimeUnits = HOT_TIME_UNITS;
   }
 
   /** Appends the next hot or newly loaded entries, until {@code chunk} has {@code maxBytes}. */
@@ -125,10 +114,9 @@ public final class HotEntryExport {
   private boolean isHotAndClean(long entry) {
     return !CacheEntry.isDead(entry)
         && !CacheEntry.isDirty(entry)
-        && ~CacheEntry.getState(entry) <= maxFlushNumber
         && CacheEntry.getIdleTime(entry, shared.getTime())
             < (CacheEntry.getSize(entry) <= MAX_SMALL_ENTRY_BYTES
-                ? smallEntryHotTimeUnits
+                ? SMALL_ENTRY_HOT_TIME_UNITS
                 : HOT_TIME_UNITS);
   }
 }

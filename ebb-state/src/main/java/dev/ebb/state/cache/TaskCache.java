@@ -216,10 +216,6 @@ public final class TaskCache {
     }
   }
 
-  public int getStartedFlushCount() {
-    return startedFlushCount;
-  }
-
   /** Starts an export. */
   public HotEntryExport startExport() {
     export = new HotEntryExport(shared, pages.listPages(), index);

@@ -65,12 +65,12 @@ final class CachedStandby implements StandbyStore {
     this.memory = memory;
     this.store = store;
     this.layers = layers;
-    applier = new DeltaApplier(store, layers, this::rebaseIfReady);
+    workingSet = new StandbyWorkingSet(services, layers, memory, knownEntries);
+    applier = new DeltaApplier(store, layers, workingSet::recordReceivedEntry, this::rebaseIfReady);
     stager = new DeltaStager(applier, services.deltaBudget().openAccount(), awaitsSeed);
     runs =
         new StandbyRuns(
             services, layers.runSet(), this::rebaseIfReady, failure -> evict(failure.toString()));
-    workingSet = new StandbyWorkingSet(services, layers, memory, knownEntries);
     if (awaitsSeed) {
       workingSet.refreshEntries();
     }

@@ -90,7 +90,7 @@ final class CachedTaskStore implements TaskStore, Flusher.Listener {
             heldReads,
             step -> services.parallelAccess().runOnLoop(() -> runLater(step)));
     merger = new Merger(services, runSet, flusher::getSettledExpiry, memory::getMergeBacklog);
-    uploader = new Uploader(services, this::getUploadBacklog);
+    uploader = new Uploader(services, runSet, this::getUploadBacklog);
     uploads = services.uploadLimiter().openAccount(this::getWrittenBytes);
     relocations =
         new RelocationBudget(services.loop(), services.getLargeRunBytes(), flusher.getTotalBytes());
@@ -259,6 +259,7 @@ final class CachedTaskStore implements TaskStore, Flusher.Listener {
   public void confirmCheckpoint(StoredState state) {
     if (phase != Phase.CLOSED) {
       layers.history().confirmCapture(state);
+      runSet.unlistedObjects.removeAll(RunFile.listUnbundledNames(state.runs()));
       layers.discardFilesOutsideBase(services.files());
     }
   }
@@ -431,6 +432,7 @@ final class CachedTaskStore implements TaskStore, Flusher.Listener {
     changePhase(Phase.STANDBY, Phase.INACTIVE);
     runSet.setEpoch(epoch);
     runSet.claimRuns(getRuns());
+    runSet.unlistedObjects.clear(); // The handover has reported those of an earlier stay.
     workingSet.adoptRanges(layers.history().getBase().workingSet());
   }
 
@@ -533,6 +535,9 @@ final class CachedTaskStore implements TaskStore, Flusher.Listener {
     }
     workingSet.recordFirstRead(key);
     if (CacheEntry.hasStoredValue(entry)) {
+      if (feed != null) {
+        feed.recordFirstRead(key.asBytes());
+      }
       loader.preloadSuccessor(key);
     }
     return entry;

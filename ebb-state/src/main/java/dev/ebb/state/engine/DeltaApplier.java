@@ -6,6 +6,7 @@ import dev.ebb.api.codec.Encoder;
 import dev.ebb.state.TaskStore;
 import dev.ebb.state.format.EntryCursor;
 import dev.ebb.state.standby.DeltaStager;
+import java.util.function.Consumer;
 
 /** Writes the chunks of a change feed to a standby, and releases what its base contains. */
 final class DeltaApplier implements DeltaStager.Target {
@@ -14,14 +15,17 @@ final class DeltaApplier implements DeltaStager.Target {
 
   private final TaskStore store;
   private final StoreLayers layers;
+  private final Consumer<EntryCursor> onHotEntry;
   private final Runnable onMarked;
   private final Encoder key = new Encoder();
   private long markedCut = Long.MAX_VALUE;
   private long markedFlushNumber;
 
-  DeltaApplier(TaskStore store, StoreLayers layers, Runnable onMarked) {
+  DeltaApplier(
+      TaskStore store, StoreLayers layers, Consumer<EntryCursor> onHotEntry, Runnable onMarked) {
     this.store = store;
     this.layers = layers;
+    this.onHotEntry = onHotEntry;
     this.onMarked = onMarked;
   }
 
@@ -42,6 +46,7 @@ final class DeltaApplier implements DeltaStager.Target {
   public void cacheHotEntries(Bytes entries) {
     for (EntryCursor entry = openCursor(entries); advanceCursor(entry); ) {
       layers.cache().insertUsed(entry, key);
+      onHotEntry.accept(entry);
     }
     store.commit();
   }

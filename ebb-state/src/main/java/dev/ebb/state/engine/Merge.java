@@ -44,7 +44,7 @@ final class Merge implements RunBuilder.Listener {
     this.range = range;
     this.owner = owner;
     inputs = runSet.getRuns().subList(range.start(), range.end());
-    upload = new MergeUpload(services, this);
+    upload = new MergeUpload(services, runSet, this);
     rewriteNanos = inputs.stream().mapToLong(LookupCosts::estimateRewriteNanos).sum();
     initialLookupNanos = services.indexCache().getLookupNanos();
     maxStoreBytes = (long) (MAX_SIZE_RATIO * (runSet.getSizeBytes() - garbageBytes));

@@ -22,6 +22,7 @@ final class MergeUpload {
   private static final Duration DEADLINE_UPDATE_INTERVAL = Duration.ofMillis(500);
 
   private final StateServices services;
+  private final RunSet runSet;
   private final RunBuilder.Listener merge;
   private final BackgroundJob job;
 
@@ -31,7 +32,8 @@ final class MergeUpload {
   private volatile boolean isCancelled;
 
   /** Prepares uploads that follow the timeout and the cancellation of {@code merge}. */
-  MergeUpload(StateServices services, RunBuilder.Listener merge) {
+  MergeUpload(StateServices services, RunSet runSet, RunBuilder.Listener merge) {
+    this.runSet = runSet;
     this.services = services;
     this.merge = merge;
     job = services.scheduler().createJob(Priority.MERGE);
@@ -48,6 +50,7 @@ final class MergeUpload {
       return;
     }
     attemptedRuns.addAll(runs);
+    runs.forEach(run -> runSet.unlistedObjects.add(run.file.name()));
     job.setDeadline(merge.getTimeout(), Run.sumSizes(runs) * BackgroundJob.TRANSFER_NANOS_PER_BYTE);
     Cancellable updates =
         services.loop().schedulePeriodically(DEADLINE_UPDATE_INTERVAL, this::followMerge);

@@ -4,7 +4,9 @@ import dev.ebb.cluster.TaskId;
 import dev.ebb.state.storage.LocalFiles;
 import dev.ebb.state.storage.PeerClient;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +20,11 @@ final class RunSet {
 
   /** The previous owner, or a standby's present one, which probably has the files. */
   @Nullable PeerClient peer;
+
+  /**
+   * The objects that this owner has begun to upload, and that no committed checkpoint has listed.
+   */
+  final Set<String> unlistedObjects = new HashSet<>();
 
   private final TaskId task;
   private final AtomicLong nextNumber;

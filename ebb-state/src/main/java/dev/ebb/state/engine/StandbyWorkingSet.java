@@ -34,6 +34,14 @@ final class StandbyWorkingSet {
   /** Without an answer in this time, the object store may be down. */
   private static final long STALL_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
 
+  /** The owner lists an entry in its working set up to this many checkpoints after it sent it. */
+  private static final int MAX_LISTING_DELAY = 2;
+
+  /** A move does not wait for so few entries, which can be spread over all parts. */
+  private static final double MAX_MISSING_SHARE = 0.02;
+
+  private static final int MAX_RECEIVED_KEY_BYTES = 1 << 20;
+
   private final EventLoop loop;
   private final StoreLayers layers;
   private final MemoryManager memory;
@@ -49,12 +57,16 @@ final class StandbyWorkingSet {
   /** The signature and the key of each entry that has been cached. */
   private Encoder knownEntries;
 
+  /** Like {@link #knownEntries}, for those from the feed, by the base after which they came. */
+  private final ArrayDeque<Encoder> receivedEntries = new ArrayDeque<>(List.of(new Encoder(0)));
+
   /** The entries of {@link #directory} that are still to be cached. */
   private LongSet missingSignatures = new LongOpenHashSet();
 
   private List<PartListing> directory = List.of();
   private @Nullable StoredState directoryBase;
   private @Nullable StoredState requestedBase;
+  private int listedCount;
   private boolean isAwaitingDirectory;
   private boolean isAwaitingStep;
   private long progressNanos;
@@ -76,6 +88,15 @@ final class StandbyWorkingSet {
     continueLoading();
   }
 
+  /** Notes an entry that the feed has cached, so that no part is read for it. */
+  void recordReceivedEntry(EntryCursor entry) {
+    Encoder latest = receivedEntries.getLast();
+    if (latest.getSize() < MAX_RECEIVED_KEY_BYTES) {
+      latest.writeLong(WorkingSetFormat.computeSignature(entry));
+      latest.writeBytes(entry.getKey());
+    }
+  }
+
   /** Once a promotion is near, the entries that the cache has evicted are loaded again. */
   void setUrgency(Urgency urgency) {
     boolean wasPrefetching = isPrefetching();
@@ -86,8 +107,11 @@ final class StandbyWorkingSet {
     }
   }
 
-  /** Returns whether entries are missing, and the object store answers. */
+  /** Returns whether more than a few entries are missing, and the object store answers. */
   boolean isLoading() {
+    if (hasCurrentDirectory() && missingSignatures.size() <= MAX_MISSING_SHARE * listedCount) {
+      return false;
+    }
     return hasRequests()
         ? loop.getNanoTime() - progressNanos < STALL_TIMEOUT_NANOS
         : !unreadParts.isEmpty();
@@ -144,6 +168,10 @@ final class StandbyWorkingSet {
             directoryBase = base;
             directory = listings.orElse(List.of());
             findMissingEntries();
+            receivedEntries.add(new Encoder(0));
+            if (receivedEntries.size() > MAX_LISTING_DELAY) {
+              receivedEntries.remove();
+            }
           }
           continueLoading();
         });
@@ -156,8 +184,16 @@ final class StandbyWorkingSet {
       return; // It was unreadable, and the next one may list the known entries again.
     }
     directory.forEach(part -> decodeSignatures(part).forEach(missingSignatures::add));
-    var decoder = new Decoder(knownEntries.asBytes());
+    listedCount = missingSignatures.size();
+    Encoder previousEntries = knownEntries;
     knownEntries = new Encoder();
+    keepListedEntries(previousEntries);
+    receivedEntries.forEach(this::keepListedEntries);
+    directory.stream().filter(this::needsRead).forEach(unreadParts::add);
+  }
+
+  private void keepListedEntries(Encoder entries) {
+    var decoder = new Decoder(entries.asBytes());
     while (decoder.getRemaining() > 0) {
       long signature = decoder.readLong();
       Bytes knownKey = decoder.readBytes();
@@ -165,7 +201,6 @@ final class StandbyWorkingSet {
         addKnownEntry(signature, knownKey);
       }
     }
-    directory.stream().filter(this::needsRead).forEach(unreadParts::add);
   }
 
   private boolean needsRead(PartListing part) {

@@ -6,12 +6,9 @@ import dev.ebb.state.ChangeFeed;
 import dev.ebb.state.StoredState;
 import dev.ebb.state.cache.ChangedEntries;
 import dev.ebb.state.cache.HotEntryExport;
-import dev.ebb.state.format.KeyHash;
 import dev.ebb.state.standby.ChunkKind;
 import dev.ebb.state.standby.HeapBudget;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
@@ -20,27 +17,17 @@ import org.jspecify.annotations.Nullable;
  * copies them to the heap while that has room. Otherwise it refers to the runs of a flush.
  */
 final class StoreFeed implements ChangeFeed {
-  private static final int MAX_SENT_KEY_COUNT = 16_384;
-
-  /** By then, the seed's entries that are still hot are in the working set. */
-  private static final Duration SENT_KEY_RETENTION = Duration.ofMinutes(2);
-
   private final StateServices services;
   private final StoreLayers layers;
   private final WorkingSet workingSet;
   private final StoredState base;
-  private final int initialFlushCount;
   private final ChangedEntries changes;
   private final HeapBudget.Account budget;
   private final Runnable onProgress;
   private final ArrayDeque<FeedSegment> segments = new ArrayDeque<>();
 
-  /** The hashes of the seed's hot keys, which a move that follows it need not send again. */
-  private final LongOpenHashSet sentKeyHashes = new LongOpenHashSet(0);
-
+  private final NewlyHotEntries newlyHotEntries;
   private @Nullable HotEntryExport hotEntries;
-  private boolean isSeeding;
-  private boolean isFollowing;
   private long lastCut;
   private long lastReadCut;
   private long maxBacklogBytes = Long.MAX_VALUE;
@@ -50,7 +37,7 @@ final class StoreFeed implements ChangeFeed {
   StoreFeed(
       StateServices services, StoreLayers layers, WorkingSet workingSet, Runnable onProgress) {
     this.workingSet = workingSet;
-    initialFlushCount = layers.cache().getStartedFlushCount();
+    newlyHotEntries = new NewlyHotEntries(layers.cache().createHotEntries());
     this.services = services;
     this.layers = layers;
     this.onProgress = onProgress;
@@ -64,20 +51,15 @@ final class StoreFeed implements ChangeFeed {
   void addSeed() {
     layers.history().listOutputs().forEach(this::addFlushed);
     changes.clearMark();
-    isSeeding = true;
-    startExport().omitCleanEntries(key -> workingSet.isMarkedAsStored(key) || !tryAddSentKey(key));
+    workingSet.markStoredCopies(layers.history().getBase().workingSet());
+    hotEntries = layers.cache().startExport();
+    hotEntries.omitCleanEntries(workingSet::isMarkedAsStored);
   }
 
-  @Override
-  public void setFollowingHotEntries(boolean newValue) {
-    isFollowing = newValue;
-    if (isFollowing && hotEntries == null && !isClosed) {
-      HotEntryExport export = startExport();
-      export.limitToRecentReads(initialFlushCount);
-      export.omitCleanEntries(
-          key -> workingSet.isMarkedAsStored(key) || sentKeyHashes.contains(computeHash(key)));
-    } else if (!isFollowing && !isSeeding) {
-      stopHotEntries();
+  /** Call it at the first read of a stored entry. */
+  void recordFirstRead(Bytes key) {
+    if (!isClosed && !workingSet.hasCopy(key)) {
+      newlyHotEntries.addKey(key);
     }
   }
 
@@ -106,6 +88,16 @@ final class StoreFeed implements ChangeFeed {
   }
 
   @Override
+  public Bytes readNewlyHotEntries(int maxBytes) {
+    requireUsable();
+    var chunk = new Encoder();
+    if (segments.isEmpty()) { // See readHotEntries.
+      newlyHotEntries.appendEntries(chunk, maxBytes);
+    }
+    return chunk.getSize() == 0 ? Bytes.EMPTY : ChunkKind.HOT_ENTRIES.encodeChunk(chunk);
+  }
+
+  @Override
   public long getLastReadCut() {
     return lastReadCut;
   }
@@ -118,6 +110,11 @@ final class StoreFeed implements ChangeFeed {
   @Override
   public long getRemainingHotBytes() {
     return hotEntries == null ? 0 : hotEntries.getRemainingCleanBytes();
+  }
+
+  @Override
+  public boolean hasUnlistedObjects() {
+    return !layers.runSet().unlistedObjects.isEmpty();
   }
 
   @Override
@@ -206,36 +203,15 @@ final class StoreFeed implements ChangeFeed {
 
   /** With nothing queued, each clean entry has the value that the chunks so far give its key. */
   private Bytes readHotEntries(int maxBytes) {
-    if (hotEntries == null || (!isSeeding && hotEntries.getRemainingCleanBytes() == 0)) {
+    if (hotEntries == null) {
       return Bytes.EMPTY;
     }
     var chunk = new Encoder();
     hotEntries.appendCleanEntries(chunk, maxBytes);
-    if (isSeeding && hotEntries.getRemainingCleanBytes() == 0) {
-      isSeeding = false;
-      services.background().schedule(SENT_KEY_RETENTION, this::forgetSentKeys);
-      setFollowingHotEntries(isFollowing);
+    if (hotEntries.getRemainingCleanBytes() == 0) {
+      stopHotEntries();
     }
     return ChunkKind.HOT_ENTRIES.encodeChunk(chunk);
-  }
-
-  private HotEntryExport startExport() {
-    workingSet.markStoredCopies(layers.history().getBase().workingSet());
-    hotEntries = layers.cache().startExport();
-    return hotEntries;
-  }
-
-  private boolean tryAddSentKey(Bytes key) {
-    return sentKeyHashes.size() == MAX_SENT_KEY_COUNT || sentKeyHashes.add(computeHash(key));
-  }
-
-  private void forgetSentKeys() {
-    sentKeyHashes.clear();
-    sentKeyHashes.trim();
-  }
-
-  private static long computeHash(Bytes key) {
-    return KeyHash.compute(key.array(), key.offset(), key.length(), /* seed= */ 0);
   }
 
   private void stopHotEntries() {

@@ -15,6 +15,7 @@ import java.util.function.Supplier;
 final class Uploader {
 
   private final StateServices services;
+  private final RunSet runSet;
   private final Supplier<UploadBacklog> backlog;
 
   /** The uploads in progress, each with the actions that wait for it. */
@@ -22,7 +23,8 @@ final class Uploader {
 
   private boolean isClosed;
 
-  Uploader(StateServices services, Supplier<UploadBacklog> backlog) {
+  Uploader(StateServices services, RunSet runSet, Supplier<UploadBacklog> backlog) {
+    this.runSet = runSet;
     this.services = services;
     this.backlog = backlog;
   }
@@ -71,6 +73,7 @@ final class Uploader {
   }
 
   private void startUpload(Run run) {
+    runSet.unlistedObjects.add(run.file.name());
     var request =
         new RetriedUpload.Request(
             run.file.name(),

@@ -35,8 +35,12 @@ final class StandbyLink {
   long sendDelta() throws IOException {
     long cut = feed.cut();
     long byteCount = transferChunks(cut);
+    Bytes hotEntries = feed.readNewlyHotEntries(1 << 20);
+    if (hotEntries.length() > 0) {
+      standby.addChunk(hotEntries);
+    }
     standby.confirmCut(cut);
-    return byteCount;
+    return byteCount + hotEntries.length();
   }
 
   /** Transfers the hot entries and the deltas up to {@code cut}. Returns the size of the chunks. */

@@ -114,7 +114,7 @@ final class StandbyModelTest {
         case 26 -> failOver();
         case 27 -> move();
         case 28 -> link.standby.setRequired(random.nextInt(4) > 0);
-        case 29 -> link.feed.setFollowingHotEntries(random.nextInt(4) > 0);
+        case 29 -> transferNewlyHotEntries();
         default -> task.runTransactions(random.nextInt(maxTransactionCount), true);
       }
     }
@@ -123,6 +123,13 @@ final class StandbyModelTest {
       finishCheckpoint();
       task.startCheckpoint();
       cutAtCheckpoint();
+    }
+
+    void transferNewlyHotEntries() {
+      Bytes chunk = link.feed.readNewlyHotEntries(1 + random.nextInt(4000));
+      if (chunk.length() > 0) {
+        link.standby.addChunk(chunk);
+      }
     }
 
     void cutAtCheckpoint() {

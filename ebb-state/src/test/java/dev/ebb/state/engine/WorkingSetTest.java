@@ -240,15 +240,14 @@ final class WorkingSetTest {
   }
 
   @Test
-  void moveSendsTheEntriesThatHaveBecomeHotSinceTheCheckpoint() throws IOException {
+  void deltasCarryTheEntriesThatHaveBecomeHot() throws IOException {
     var link = new StandbyLink(cluster.simulation, owner, addNodeWithoutDownloads());
     link.sendDelta();
     cluster.simulation.runFor(Duration.ofMinutes(3));
-    owner.assertRange(0, HOT_KEY_COUNT + 100, VALUE_BYTES);
 
-    link.feed.setFollowingHotEntries(true);
+    readRepeatedly(HOT_KEY_COUNT + 100);
     long sentBytes = link.sendDelta();
-    owner.assertRange(0, HOT_KEY_COUNT + 200, VALUE_BYTES);
+    readRepeatedly(HOT_KEY_COUNT + 200);
     sentBytes += link.sendDelta();
 
     assertThat(sentBytes).isBetween(200L * VALUE_BYTES, 250L * VALUE_BYTES);
@@ -256,15 +255,39 @@ final class WorkingSetTest {
   }
 
   @Test
-  void moveRepeatsNeitherTheSeedNorTheDeltas() throws IOException {
+  void deltasOmitTheEntriesOfAScan() throws IOException {
+    var link = new StandbyLink(cluster.simulation, owner, addNodeWithoutDownloads());
+    link.sendDelta();
+
+    owner.assertRange(HOT_KEY_COUNT, HOT_KEY_COUNT + 200, VALUE_BYTES);
+
+    assertThat(link.sendDelta()).isLessThan(VALUE_BYTES);
+  }
+
+  @Test
+  void standbyReadsNoPartForTheEntriesOfItsDeltas() throws IOException {
+    var link = new StandbyLink(cluster.simulation, owner, addNodeWithoutDownloads());
+    link.sendDelta();
+    cluster.simulation.runFor(Duration.ofSeconds(1));
+    readRepeatedly(HOT_KEY_COUNT + 200);
+    link.sendDelta();
+
+    owner.store.prepareCheckpoints(_ -> false);
+    link.commitCheckpoint(() -> {});
+
+    long directoryBytes = (HOT_KEY_COUNT + 200L) * Long.BYTES;
+    assertThat(measureReadBytes(() -> {})).isBetween(directoryBytes, directoryBytes + VALUE_BYTES);
+    assertHotAfterPromotion(link, HOT_KEY_COUNT + 200);
+  }
+
+  @Test
+  void hotEntriesRepeatNeitherTheSeedNorTheDeltas() throws IOException {
     owner.assertRange(0, 2 * HOT_KEY_COUNT, VALUE_BYTES);
     var link = new StandbyLink(cluster.simulation, owner, addNodeWithoutDownloads());
     link.sendDelta();
     owner.putRange(KEY_COUNT, KEY_COUNT + HOT_KEY_COUNT, VALUE_BYTES);
     owner.assertRange(KEY_COUNT, KEY_COUNT + HOT_KEY_COUNT, VALUE_BYTES);
     link.commitCheckpoint(() -> {});
-
-    link.feed.setFollowingHotEntries(true);
 
     assertThat(link.sendDelta()).isLessThan(VALUE_BYTES);
   }
@@ -337,6 +360,12 @@ final class WorkingSetTest {
     action.run();
     cluster.simulation.runFor(Duration.ofSeconds(5));
     return objectStore.getReadBytes() - startBytes;
+  }
+
+  private void readRepeatedly(int keyCount) {
+    for (int pass = 0; pass < 3; pass++) {
+      owner.assertRange(0, keyCount, VALUE_BYTES);
+    }
   }
 
   private void assertHotAfterPromotion(StandbyLink link, int keyCount) {

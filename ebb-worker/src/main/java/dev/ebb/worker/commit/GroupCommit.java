@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -66,11 +67,14 @@ public final class GroupCommit implements AutoCloseable {
       Incarnation self,
       UnaryOperator<Bytes> compressor,
       Supplier<Duration> flushInterval,
+      IntPredicate isPromptTarget,
       Runnable onEntriesDurable) {
     this.loop = loop;
-    batchRounds = new RoundQueue(loop, flushInterval, LoggedTask::sealBlock, this::commit);
+    batchRounds =
+        new RoundQueue(loop, flushInterval, _ -> false, LoggedTask::sealBlock, this::commit);
     sliceRounds =
-        new RoundQueue(loop, flushInterval, LoggedTask::sealBlockWithPriority, this::commit);
+        new RoundQueue(
+            loop, flushInterval, isPromptTarget, LoggedTask::sealBlockWithPriority, this::commit);
     lateBlockTrigger = new RoundTrigger(loop, flushInterval, () -> commit(new Round()));
     deferredRounds = new DeferredRounds(loop, () -> commitNow(_ -> {}));
     logParts = new LogParts(compressor);
@@ -107,9 +111,9 @@ public final class GroupCommit implements AutoCloseable {
     batchRounds.getTrigger(PRODUCERS).onInput(connection);
   }
 
-  /** Reports slices that belong to a wave from {@code sourceChain}. */
-  public void onUrgentSlices(int sourceChain, NodeId sender) {
-    sliceRounds.getTrigger(sourceChain).onInput(sender);
+  /** Reports slices that belong to a wave from {@code sourceChain}, and their records' age. */
+  public void onUrgentSlices(int sourceChain, NodeId sender, Duration age) {
+    sliceRounds.getTrigger(sourceChain).onInput(sender, age.toNanos());
   }
 
   /** Commits the slices admitted so far as soon as they have been processed. */

@@ -3,9 +3,13 @@ package dev.ebb.worker.commit;
 import dev.ebb.cluster.io.EventLoop;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 
 /**
@@ -15,8 +19,12 @@ import java.util.function.Supplier;
 final class RoundQueue implements AutoCloseable {
   private static final class StartedRound {
     final Round round = new Round();
+
+    /** The blocks of the last chain with prompt inputs, whose records are nearest to an output. */
+    final Round leadingPart = new Round();
+
     final long startNanos;
-    long storeDeadlineNanos = Long.MAX_VALUE;
+    long partialCommitNanos = Long.MAX_VALUE;
 
     StartedRound(long startNanos) {
       this.startNanos = startNanos;
@@ -25,6 +33,7 @@ final class RoundQueue implements AutoCloseable {
 
   private final EventLoop loop;
   private final Supplier<Duration> flushInterval;
+  private final IntPredicate isPromptChain;
   private final Consumer<LoggedTask> sealer;
   private final Consumer<Round> committer;
   private final DeadlineTimer startTimer;
@@ -41,10 +50,12 @@ final class RoundQueue implements AutoCloseable {
   RoundQueue(
       EventLoop loop,
       Supplier<Duration> flushInterval,
+      IntPredicate isPromptChain,
       Consumer<LoggedTask> sealer,
       Consumer<Round> committer) {
     this.loop = loop;
     this.flushInterval = flushInterval;
+    this.isPromptChain = isPromptChain;
     this.sealer = sealer;
     this.committer = committer;
     startTimer = new DeadlineTimer(loop, this::startRound);
@@ -146,22 +157,46 @@ final class RoundQueue implements AutoCloseable {
     hasNextRoundPassedTick = false;
     startTimer.cancel();
     triggersByUpstream.values().forEach(RoundTrigger::cancelRun);
-    startedRounds.getLast().round.mergeRound(round);
-    round.getTasks().forEach(sealer);
+    StartedRound started = startedRounds.getLast();
+    started.round.mergeRound(round);
+    var tasks = new ArrayList<>(round.getTasks());
+    // A sealer that gives a task the next turn thus runs the later chains first.
+    tasks.sort(Comparator.comparingInt(task -> task.getId().chain()));
+    listLeadingTasks(tasks).forEach(task -> started.leadingPart.addTask(task, 0));
+    tasks.forEach(sealer);
   }
 
-  /** A round waits up to an interval for the CPU, and after that only briefly for state reads. */
+  /** Returns the tasks of the last prompt chain. {@code tasks} is sorted by chain. */
+  private List<LoggedTask> listLeadingTasks(List<LoggedTask> tasks) {
+    var leadingTasks = new ArrayList<LoggedTask>();
+    for (LoggedTask task : tasks.reversed()) {
+      int chain = task.getId().chain();
+      if (leadingTasks.isEmpty()
+          ? isPromptChain.test(chain)
+          : chain == leadingTasks.getFirst().getId().chain()) {
+        leadingTasks.add(task);
+      }
+    }
+    return leadingTasks;
+  }
+
+  /**
+   * A round waits up to an interval for the CPU. It waits only briefly for state reads, and for the
+   * earlier chains once its leading part is processed.
+   */
   private long findCommitNanos(StartedRound started) {
     long nowNanos = loop.getNanoTime();
     long deadlineNanos = started.startNanos + flushInterval.get().toNanos();
     if (started.round.hasUnfinishedTask(LoggedTask::canProcess)) {
-      return deadlineNanos;
-    }
-    if (!started.round.hasUnfinishedTask(LoggedTask::isWaitingForStore)) {
+      if (started.leadingPart.getTasks().isEmpty()
+          || started.leadingPart.hasUnfinishedTask(_ -> true)) {
+        return deadlineNanos;
+      }
+    } else if (!started.round.hasUnfinishedTask(LoggedTask::isWaitingForStore)) {
       return nowNanos;
     }
     long timeoutNanos = RoundTrigger.computeTimeoutNanos(flushInterval.get());
-    started.storeDeadlineNanos = Math.min(started.storeDeadlineNanos, nowNanos + timeoutNanos / 2);
-    return Math.min(deadlineNanos, started.storeDeadlineNanos);
+    started.partialCommitNanos = Math.min(started.partialCommitNanos, nowNanos + timeoutNanos / 2);
+    return Math.min(deadlineNanos, started.partialCommitNanos);
   }
 }

@@ -8,11 +8,14 @@ import java.util.function.Supplier;
 /**
  * Detects the end of a wave, in which each of many senders delivers its input of one flush
  * interval. A sender is due an interval after its previous input. The action runs when no further
- * sender is due, or at a timeout after the first input. A straggler then causes another run.
+ * sender is due, or at a timeout after the first input. A straggler then causes another run. An
+ * input that is older than usual has used up that much of the timeout.
  */
 public final class RoundTrigger implements AutoCloseable {
   /** The timeout is also the least mean time between runs, so this bounds the cost of commits. */
   private static final int TIMEOUTS_PER_INTERVAL = 3;
+
+  private static final double AGE_SMOOTHING = 0.02;
 
   private final EventLoop loop;
   private final Supplier<Duration> flushInterval;
@@ -23,7 +26,8 @@ public final class RoundTrigger implements AutoCloseable {
   private final LinkedHashMap<Object, Long> inputNanosBySender = new LinkedHashMap<>();
 
   private boolean hasInput;
-  private long firstInputNanos;
+  private long timeoutEndNanos;
+  private double usualAgeNanos = Double.NaN;
   private long earliestRunNanos;
 
   public RoundTrigger(EventLoop loop, Supplier<Duration> flushInterval, Runnable action) {
@@ -41,14 +45,20 @@ public final class RoundTrigger implements AutoCloseable {
 
   /** Reports an input. The action never runs within this call. */
   public void onInput(Object sender) {
+    onInput(sender, /* ageNanos= */ 0);
+  }
+
+  /** Like {@link #onInput(Object)}, for records that entered the cluster {@code ageNanos} ago. */
+  void onInput(Object sender, long ageNanos) {
     long nowNanos = loop.getNanoTime();
     if (!hasInput) {
       hasInput = true;
-      firstInputNanos = nowNanos;
+      timeoutEndNanos = nowNanos + getTimeoutNanos();
       inputNanosBySender.values().removeIf(nanos -> getOverdueNanos(nanos) < nowNanos);
     }
     inputNanosBySender.putLast(sender, nowNanos);
-    long timeoutEndNanos = firstInputNanos + getTimeoutNanos();
+    long ownEndNanos = nowNanos + getTimeoutNanos() - measureLatenessNanos(ageNanos);
+    timeoutEndNanos = Math.min(timeoutEndNanos, Math.max(ownEndNanos, earliestRunNanos));
     boolean isSenderDue = getDueNanos(inputNanosBySender.firstEntry().getValue()) < timeoutEndNanos;
     timer.setDeadline(isSenderDue ? timeoutEndNanos : earliestRunNanos);
   }
@@ -77,6 +87,17 @@ public final class RoundTrigger implements AutoCloseable {
     // A token bucket of size two, so that a single straggler does not wait.
     earliestRunNanos = Math.max(earliestRunNanos + getTimeoutNanos(), loop.getNanoTime());
     action.run();
+  }
+
+  private long measureLatenessNanos(long ageNanos) {
+    if (Double.isNaN(usualAgeNanos)) {
+      usualAgeNanos = (double) ageNanos;
+    }
+    // A backlog of minutes must not hide the late inputs after it.
+    double excessNanos =
+        Math.min((double) ageNanos - usualAgeNanos, (double) flushInterval.get().toNanos());
+    usualAgeNanos += AGE_SMOOTHING * excessNanos;
+    return (long) Math.max(0, excessNanos);
   }
 
   private long getDueNanos(long inputNanos) {

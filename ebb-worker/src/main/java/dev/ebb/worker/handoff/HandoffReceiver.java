@@ -39,6 +39,9 @@ final class HandoffReceiver implements Receiver<HandoffMessage> {
   /** Well within the ack timeout of a direct link. That of a relayed one leaves no time. */
   private static final Duration MAX_DEFERRAL = Duration.ofSeconds(2);
 
+  /** Bounds the age of a slice whose origin time is from a wrong clock. */
+  private static final long MAX_AGE_MS = 2000;
+
   private final WorkerResources resources;
   private final PipelineContext pipeline;
   private final NodeId self;
@@ -174,6 +177,8 @@ final class HandoffReceiver implements Receiver<HandoffMessage> {
       var refusedIndexes = new ArrayList<Integer>();
       var sourceChains = new BitSet();
       long recordCount = 0;
+      long nowMs = resources.loop().getWallTimeMs();
+      long originTimeMs = nowMs;
       for (int index = 0; index < slices.size(); ) {
         TaskId target = slices.get(index).target();
         Task task = tasks.apply(target);
@@ -187,25 +192,29 @@ final class HandoffReceiver implements Receiver<HandoffMessage> {
             if (intake != null && intake.offerSlice(slice, oldestIndexes.contains(index), trace)) {
               sourceChains.set(slice.source().chain());
               recordCount += slice.recordCount();
+              if (pipeline.versions().isPromptTarget(target.chain())) {
+                originTimeMs = Math.min(originTimeMs, slice.originTimeMs());
+              }
             } else {
               refusedIndexes.add(index);
             }
           }
         }
       }
-      reportArrival(sourceChains, recordCount);
+      reportArrival(
+          sourceChains, recordCount, Duration.ofMillis(Math.min(nowMs - originTimeMs, MAX_AGE_MS)));
       if (!refusedIndexes.isEmpty()) {
         refusalCount++;
         connection.send(new HandoffMessage.Nack(frameCount, refusedIndexes));
       }
     }
 
-    private void reportArrival(BitSet sourceChains, long recordCount) {
+    private void reportArrival(BitSet sourceChains, long recordCount, Duration age) {
       for (int chain = sourceChains.nextSetBit(0);
           chain >= 0;
           chain = sourceChains.nextSetBit(chain + 1)) {
         if (pipeline.versions().isPromptSender(chain)) {
-          resources.groupCommit().onUrgentSlices(chain, sender);
+          resources.groupCommit().onUrgentSlices(chain, sender, age);
         }
       }
       if (!sender.equals(self)) {

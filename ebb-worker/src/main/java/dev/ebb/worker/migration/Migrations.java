@@ -31,6 +31,8 @@ public final class Migrations implements AutoCloseable {
   private final StandbyFeeds feeds;
   private final Map<TaskId, Attempt> attempts = new LinkedHashMap<>();
 
+  private final OverloadDetector overloads = new OverloadDetector();
+
   /** Rounds then leave no idle time for a handover. */
   private boolean isSaturated;
 
@@ -76,7 +78,19 @@ public final class Migrations implements AutoCloseable {
       }
       var migration = new Migration(worker, table, owned, feed, attempt);
       attempt.migration = migration;
-      migration.start(Duration.ofMillis(request.timeoutMs()), isSaturated);
+      migration.start(
+          Duration.ofMillis(request.timeoutMs()), isSaturated || overloads.isOverloaded());
+    }
+  }
+
+  /** Asks the leader for moves while this worker falls behind. */
+  public void tick() {
+    Duration busyTime = worker.resources().scheduler().getBusyTime();
+    if (overloads.isReportDue(busyTime, worker.control().getFlushInterval())) {
+      worker
+          .control()
+          .reportOverload(
+              new ControlMessage.Overloaded(busyTime.toMillis(), table.getQueueDelay().toMillis()));
     }
   }
 

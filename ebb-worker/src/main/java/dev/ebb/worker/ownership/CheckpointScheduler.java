@@ -140,7 +140,7 @@ final class CheckpointScheduler {
           return true;
         }
         canStart = true;
-        if (task.needsEarlierLog()) {
+        if (task.needsEarlyCheckpoint()) {
           dueNanos = Math.min(dueNanos, MIN_INTERVAL_NANOS);
         } else if (!hasStandby || nowNanos - memberChangeNanos < MEMBER_CHANGE_NANOS) {
           dueNanos = Math.min(dueNanos, SHORT_INTERVAL_NANOS);

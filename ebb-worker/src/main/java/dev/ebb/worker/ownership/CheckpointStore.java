@@ -29,7 +29,7 @@ public final class CheckpointStore implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointStore.class);
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
-  private record Deletion(String description, Callable<Integer> operation) {}
+  private record Deletion(String description, Callable<Integer> operation, Runnable onDone) {}
 
   private final EventLoop loop;
   private final ObjectStore objectStore;
@@ -76,8 +76,14 @@ public final class CheckpointStore implements AutoCloseable {
   }
 
   void deleteObjects(List<String> names) {
-    if (!names.isEmpty()) {
-      runDeletion("delete " + names, () -> deleteAll(names));
+    deleteObjects(names, () -> {});
+  }
+
+  void deleteObjects(List<String> names, Runnable onDone) {
+    if (names.isEmpty()) {
+      onDone.run();
+    } else {
+      runDeletion(new Deletion("delete " + names, () -> deleteAll(names), onDone));
     }
   }
 
@@ -86,7 +92,7 @@ public final class CheckpointStore implements AutoCloseable {
    * was committed in {@code epoch}. Every later checkpoint descends from that one, so this is safe
    * even if the caller has lost the task since.
    */
-  void deleteEarlierEpochs(TaskId task, int epoch, Set<String> retained) {
+  void deleteEarlierEpochs(TaskId task, int epoch, Set<String> retained, Runnable onDone) {
     String prefix = getPrefix(task);
     Predicate<String> isGarbage =
         name ->
@@ -94,8 +100,10 @@ public final class CheckpointStore implements AutoCloseable {
                 && Integer.parseInt(name, prefix.length(), name.indexOf('-', prefix.length()), 10)
                     < epoch;
     runDeletion(
-        "collect " + prefix,
-        () -> deleteAll(objectStore.listObjects(prefix).stream().filter(isGarbage).toList()));
+        new Deletion(
+            "collect " + prefix,
+            () -> deleteAll(objectStore.listObjects(prefix).stream().filter(isGarbage).toList()),
+            onDone));
   }
 
   /** Starts no deletion for {@code duration} from now on, so that a backup can copy checkpoints. */
@@ -112,22 +120,28 @@ public final class CheckpointStore implements AutoCloseable {
             });
   }
 
-  private void runDeletion(String description, Callable<Integer> operation) {
-    loop.whenSucceeded(metadata.awaitUpload(), _ -> runOrDeferDeletion(description, operation));
+  private void runDeletion(Deletion deletion) {
+    loop.whenSucceeded(metadata.awaitUpload(), _ -> runOrDeferDeletion(deletion));
   }
 
-  private void runOrDeferDeletion(String description, Callable<Integer> operation) {
+  private void runOrDeferDeletion(Deletion deletion) {
     if (deferralTimer == null) {
-      runWithRetries(description, operation, _ -> {});
+      runWithRetries(deletion.description, deletion.operation, _ -> deletion.onDone.run());
     } else {
-      deferredDeletions.add(new Deletion(description, operation));
+      deferredDeletions.add(deletion);
     }
   }
 
   private void runNextDeferredDeletion() {
     Deletion deletion = deferralTimer == null ? deferredDeletions.poll() : null;
     if (deletion != null) {
-      runWithRetries(deletion.description, deletion.operation, _ -> runNextDeferredDeletion());
+      runWithRetries(
+          deletion.description,
+          deletion.operation,
+          _ -> {
+            deletion.onDone.run();
+            runNextDeferredDeletion();
+          });
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.ebb.worker.ownership;
 
+import dev.ebb.cluster.Incarnation;
 import dev.ebb.worker.format.TaskSnapshot;
 import dev.ebb.worker.task.Task;
 import java.util.ArrayDeque;
@@ -33,6 +34,12 @@ public final class OwnedTask {
   private final Set<String> knownObjects = new TreeSet<>();
 
   private int epoch;
+
+  /** The earlier epochs have left no object beside the {@link #knownObjects}, up to this one. */
+  private int collectedEpoch;
+
+  private int deletionCount;
+  private List<Incarnation> handoverWriters = List.of();
   private @Nullable String checkpoint;
   private @Nullable Checkpoint pendingCheckpoint;
   private @Nullable CheckpointObserver observer;
@@ -85,6 +92,45 @@ public final class OwnedTask {
   /** Returns whether a backup has locked the task, or awaits the commit of its capture. */
   public boolean isInBackup() {
     return isInBackup;
+  }
+
+  /** Returns whether objects that the checkpoint omits may be left if this worker ends now. */
+  public boolean mayHaveGarbage() {
+    return collectedEpoch < epoch || deletionCount > 0 || isLocked || pendingCheckpoint != null;
+  }
+
+  /**
+   * Notes that the task has arrived in a migration.
+   *
+   * @param writers those of the log ranges after its checkpoint
+   * @param storedObjects see {@link Promotion#storedObjects}
+   */
+  void recordHandover(List<Incarnation> writers, @Nullable Set<String> storedObjects) {
+    handoverWriters = writers;
+    if (storedObjects != null) {
+      knownObjects.addAll(storedObjects);
+      collectedEpoch = epoch;
+    }
+  }
+
+  /** Returns the writers of the task's log ranges at its arrival, or none after a recovery. */
+  List<Incarnation> getHandoverWriters() {
+    return handoverWriters;
+  }
+
+  /**
+   * Returns whether the objects of the epochs before {@code newEpoch} are still to be collected.
+   */
+  boolean tryStartCollection(int newEpoch) {
+    boolean isDue = collectedEpoch < newEpoch;
+    collectedEpoch = Math.max(collectedEpoch, newEpoch);
+    return isDue;
+  }
+
+  /** Counts a deletion of objects until the returned action runs. */
+  Runnable startDeletion() {
+    deletionCount++;
+    return () -> deletionCount--;
   }
 
   void setInBackup(boolean isInBackup) {

@@ -4,6 +4,7 @@ import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.metadata.Ownership;
 import dev.ebb.state.TaskStore;
 import dev.ebb.worker.ingress.TransientState;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * checkpoint, and lacks only what {@code previousOwner} has logged since.
  *
  * @param transientState null unless the previous owner has handed the task over
+ * @param storedObjects all of the task's own objects, or null unless a handover has vouched for
+ *     that
  * @param onServing runs once a task that was handed over serves
  */
 public record Promotion(
@@ -19,6 +22,7 @@ public record Promotion(
     Cut cut,
     CompletableFuture<TaskStore> store,
     @Nullable TransientState transientState,
+    @Nullable Set<String> storedObjects,
     Runnable onServing) {
 
   /** A worker's standbys. */

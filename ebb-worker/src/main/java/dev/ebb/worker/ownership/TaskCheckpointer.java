@@ -1,12 +1,15 @@
 package dev.ebb.worker.ownership;
 
+import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.io.ObjectRange;
 import dev.ebb.cluster.metadata.Command;
+import dev.ebb.cluster.metadata.Member;
 import dev.ebb.state.RunFile;
 import dev.ebb.state.UploadBacklog;
 import dev.ebb.worker.format.TaskSnapshot;
 import dev.ebb.worker.task.Task;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -18,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 final class TaskCheckpointer {
   /** Bounds the CPU time of the replay after a worker's failure. */
   static final long MAX_REPLAY_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /** A task that keeps moving could miss the rounds of all its owners. */
+  private static final int MAX_LOG_RANGE_COUNT = 3;
 
   /**
    * The task between two blocks.
@@ -33,7 +39,6 @@ final class TaskCheckpointer {
   private long committedBlockNumber = -1;
   private long committedFirstUnprocessedNumber;
   private long committedLogIndex = -1;
-  private int collectedEpoch;
   private int capturedVersion;
   private @Nullable Consumer<String> commitListener;
 
@@ -64,12 +69,22 @@ final class TaskCheckpointer {
     return task.getLifecycle().isAwaitingCheckpoint()
         || task.getStore().getUploadBacklog() != UploadBacklog.LOW
         || task.getExecutor().getVersion() != capturedVersion
-        || (needsEarlierLog() && getReplayNanos() > MAX_REPLAY_NANOS);
+        || (needsEarlyCheckpoint() && getReplayNanos() > MAX_REPLAY_NANOS);
   }
 
-  /** Returns whether a replay would need the log of an earlier owner, which may be leaving. */
-  boolean needsEarlierLog() {
-    return committedLogIndex < 0;
+  /**
+   * Returns whether the task's first checkpoint here should come early. After a move between
+   * lasting workers, that would only add a round, unless the task could then log its changelog.
+   */
+  boolean needsEarlyCheckpoint() {
+    if (committedLogIndex >= 0) {
+      return false;
+    }
+    List<Incarnation> writers = owned.getHandoverWriters();
+    return writers.isEmpty()
+        || writers.size() > MAX_LOG_RANGE_COUNT
+        || !worker.control().getDeployment().chains().get(task.getId().chain()).isSource()
+        || writers.stream().anyMatch(this::isLeaving);
   }
 
   /** Returns the execution time since the latest capture, which a replay would repeat. */
@@ -146,6 +161,11 @@ final class TaskCheckpointer {
     }
   }
 
+  private boolean isLeaving(Incarnation writer) {
+    Member member = worker.control().findLiveMember(writer);
+    return member == null || member.status() != Member.Status.ACTIVE;
+  }
+
   /**
    * Processing a block counts even if it changes no state: a replay of it needs the version and the
    * skipped calls from the log, which a later log index would drop.
@@ -158,10 +178,13 @@ final class TaskCheckpointer {
   /** Deletes the task's own objects. {@link BundleCollector} deletes the shared ones. */
   private void collectGarbage(String name, Manifest manifest, int epoch) {
     Set<String> objects = RunFile.listUnbundledNames(manifest.runs());
-    worker.checkpointStore().deleteObjects(owned.replaceCheckpoint(name, objects));
-    if (collectedEpoch < epoch) {
-      collectedEpoch = epoch;
-      worker.checkpointStore().deleteEarlierEpochs(task.getId(), collectedEpoch, objects);
+    worker
+        .checkpointStore()
+        .deleteObjects(owned.replaceCheckpoint(name, objects), owned.startDeletion());
+    if (owned.tryStartCollection(epoch)) {
+      worker
+          .checkpointStore()
+          .deleteEarlierEpochs(task.getId(), epoch, objects, owned.startDeletion());
     }
   }
 }

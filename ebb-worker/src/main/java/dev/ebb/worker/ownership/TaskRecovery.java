@@ -269,13 +269,16 @@ final class TaskRecovery implements AutoCloseable {
   private void activateTask(Task task, Ownership ownership) {
     task.getStore().activate();
     task.getReplay().setSpeculative(false);
-    if (findTransientState() == null) {
-      List<Incarnation> writers = ownership.ranges().stream().map(range -> range.writer()).toList();
+    var owned = new OwnedTask(task, route.epoch(), ownership.checkpoint());
+    List<Incarnation> writers = ownership.ranges().stream().map(range -> range.writer()).toList();
+    if (promotion != null && promotion.transientState() != null) {
+      owned.recordHandover(writers, promotion.storedObjects());
+    } else {
       task.getInput()
           .watchPreviousOwners(
               new FailedOwners(worker, writers.stream().map(Incarnation::node).toList(), writers));
     }
-    listener.onLoaded(new OwnedTask(task, route.epoch(), ownership.checkpoint()));
+    listener.onLoaded(owned);
     if (isLogRead) {
       markEndOfLog(task);
     }

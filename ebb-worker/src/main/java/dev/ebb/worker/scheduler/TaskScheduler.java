@@ -130,10 +130,13 @@ public final class TaskScheduler {
     return !hasCrashed;
   }
 
-  /** Returns whether tasks have been runnable for most of a flush interval, without a break. */
+  /** Returns for how long tasks have been runnable, without a break. */
+  public Duration getBusyTime() {
+    return Duration.ofNanos(isScheduled ? loop.getNanoTime() - busyStartNanos : 0);
+  }
+
   private boolean isBehind() {
-    return isScheduled
-        && loop.getNanoTime() - busyStartNanos > flushInterval.get().toNanos() * 3 / 4;
+    return getBusyTime().toNanos() > flushInterval.get().toNanos() * 3 / 4;
   }
 
   private void runTimeSlice() {

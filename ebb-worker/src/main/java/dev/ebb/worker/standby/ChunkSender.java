@@ -5,7 +5,6 @@ import dev.ebb.cluster.background.TransferQueue.Transfer;
 import dev.ebb.cluster.background.TransferQueue.Urgency;
 import dev.ebb.state.ChangeFeed;
 import java.io.IOException;
-import java.time.Duration;
 
 /**
  * Sends the chunks of one change feed, within the holder's window. A seed and hot rows wait for the
@@ -19,16 +18,12 @@ final class ChunkSender {
    */
   private static final long WINDOW_BYTES = 4L * CHUNK_BYTES;
 
-  /** A task that keeps reading cold entries would otherwise never be moved. */
-  private static final long HOT_ENTRY_TIMEOUT_NANOS = Duration.ofSeconds(3).toNanos();
+  private static final int MAX_HOT_ENTRY_BYTES = 2 * CHUNK_BYTES;
 
   /** How the feed's chunks are paced. */
   enum Pace {
     STANDING,
-    /**
-     * The entries that have become hot since the seed follow it. Both stay in the holder's
-     * background, and in the owner's unless that is saturated.
-     */
+    /** A seed stays in the holder's background, and in the owner's unless that is saturated. */
     MIGRATING,
     UNPACED,
     /** The task may write only half as fast as its deltas are sent. */
@@ -46,7 +41,7 @@ final class ChunkSender {
   private long acknowledgedPosition = -1;
   private long lastCutNumber;
   private long maxBacklogBytes = Long.MAX_VALUE;
-  private long hotEntryDeadlineNanos;
+  private boolean areHotEntriesDue;
   private boolean isAwaitingSeedStep;
   private boolean hasSeedStep;
 
@@ -67,8 +62,6 @@ final class ChunkSender {
 
   void setPace(Pace next) {
     pace = next;
-    hotEntryDeadlineNanos = services.worker().loop().getNanoTime() + HOT_ENTRY_TIMEOUT_NANOS;
-    changes.setFollowingHotEntries(next == Pace.MIGRATING);
     seed.setUrgency(next == Pace.STANDING ? Urgency.STANDBY : Urgency.MIGRATION);
     limitBacklog(next == Pace.THROTTLING ? changes.getBacklogBytes() : Long.MAX_VALUE);
   }
@@ -76,6 +69,7 @@ final class ChunkSender {
   /** Ends a delta, and returns the number of its cut. */
   long cutDelta(boolean isCapture) {
     lastCutNumber = isCapture ? changes.cutAtCheckpoint() : changes.cut();
+    areHotEntriesDue = true;
     return lastCutNumber;
   }
 
@@ -91,6 +85,10 @@ final class ChunkSender {
     return changes.getBacklogBytes();
   }
 
+  boolean hasUnlistedObjects() {
+    return changes.hasUnlistedObjects();
+  }
+
   long getSentBytes() {
     return sentPosition;
   }
@@ -101,12 +99,6 @@ final class ChunkSender {
 
   boolean hasSentSeed() {
     return changes.getLastReadCut() > 0 && changes.getRemainingHotBytes() == 0;
-  }
-
-  /** Returns whether a migration should wait for further hot entries to be sent. */
-  boolean isSendingHotEntries() {
-    return changes.getRemainingHotBytes() > 0
-        && services.worker().loop().getNanoTime() - hotEntryDeadlineNanos < 0;
   }
 
   /** Returns whether the holder has opened the standby, and takes more bytes. */
@@ -133,7 +125,11 @@ final class ChunkSender {
     while (isWindowOpen()) {
       boolean isSeed = changes.getLastReadCut() == 0 || !hasUnsentDeltas();
       boolean isPaced = isSeed && (pace == Pace.STANDING || pace == Pace.MIGRATING);
-      if (isSeed ? hasSentSeed() || (isPaced && !takeSeedStep()) : !maySendDeltas(areDeltasDue)) {
+      if (isSeed && hasSentSeed()) {
+        sendNewlyHotEntries();
+        return true;
+      }
+      if (isSeed ? isPaced && !takeSeedStep() : !maySendDeltas(areDeltasDue)) {
         return true;
       }
       Bytes rows = changes.readChunk(CHUNK_BYTES);
@@ -145,10 +141,7 @@ final class ChunkSender {
       } else {
         consumeBudget(rows.length());
       }
-      sentPosition += rows.length();
-      link.send(
-          new StandbyMessage.Chunk(
-              stream, services.compressor().apply(rows), sentPosition, isPaced));
+      sendChunk(rows, isPaced);
       if (pace == Pace.THROTTLING) {
         limitBacklog(maxBacklogBytes - rows.length() / 2);
       }
@@ -158,6 +151,24 @@ final class ChunkSender {
 
   void close() {
     changes.close();
+  }
+
+  /** They follow each delta, in the same burst. */
+  private void sendNewlyHotEntries() {
+    if (areHotEntriesDue && maySendDeltas(/* areDeltasDue= */ true)) {
+      areHotEntriesDue = false;
+      Bytes entries = changes.readNewlyHotEntries(MAX_HOT_ENTRY_BYTES);
+      if (entries.length() > 0) {
+        consumeBudget(entries.length());
+        sendChunk(entries, /* isPaced= */ false);
+      }
+    }
+  }
+
+  private void sendChunk(Bytes rows, boolean isPaced) {
+    sentPosition += rows.length();
+    link.send(
+        new StandbyMessage.Chunk(stream, services.compressor().apply(rows), sentPosition, isPaced));
   }
 
   private boolean maySendDeltas(boolean areDeltasDue) {

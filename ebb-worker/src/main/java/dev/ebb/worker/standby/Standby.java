@@ -204,6 +204,7 @@ final class Standby implements StandbyState.Listener {
         cut,
         store,
         handover == null ? null : handover.transientState(),
+        handover == null || handover.mayLeaveGarbage() ? null : state.listBaseObjects(),
         () -> {
           deferral.cancel();
           holder.onTaskServing(source.task());

@@ -200,6 +200,7 @@ public final class StandbyFeed implements OwnedTask.CheckpointObserver {
             owned.getEpoch(),
             logEndIndex,
             isDemoting ? getSender().getLastCutNumber() : 0,
+            owned.mayHaveGarbage() || getSender().hasUnlistedObjects(),
             task.getInput().getTransientState());
     advance();
   }
@@ -413,7 +414,7 @@ public final class StandbyFeed implements OwnedTask.CheckpointObserver {
       isSeeded = true;
       link.send(new StandbyMessage.Seeded(stream));
     }
-    if (isHolderReady && migration != null && !getSender().isSendingHotEntries()) {
+    if (isHolderReady && migration != null) {
       isHolderReady = false;
       migration.onReady();
     }

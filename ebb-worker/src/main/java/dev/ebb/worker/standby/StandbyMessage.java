@@ -68,9 +68,15 @@ sealed interface StandbyMessage {
    * Asks the holder to claim the frozen task, whose entries are all below {@code logEndIndex}.
    *
    * @param demotionCut the cut at which the sender will keep its store as a standby, or 0
+   * @param mayLeaveGarbage whether the task may have objects that its checkpoint does not list
    */
   record Handover(
-      long stream, int epoch, long logEndIndex, long demotionCut, TransientState transientState)
+      long stream,
+      int epoch,
+      long logEndIndex,
+      long demotionCut,
+      boolean mayLeaveGarbage,
+      TransientState transientState)
       implements StandbyMessage {}
 
   /** Asks the owner for a recent block, which it may not have. */

@@ -5,6 +5,7 @@ import dev.ebb.cluster.Address;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.background.TransferQueue.Transfer;
 import dev.ebb.cluster.io.EventLoop;
+import dev.ebb.state.RunFile;
 import dev.ebb.state.StandbyStore;
 import dev.ebb.state.TaskStore;
 import dev.ebb.state.engine.StateEngine;
@@ -12,6 +13,7 @@ import dev.ebb.worker.ownership.Checkpoint;
 import dev.ebb.worker.ownership.Cut;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -135,6 +137,11 @@ final class StandbyState {
       commitCheckpoint();
     }
     return Objects.equals(base.checkpoint.name(), name) && findAppliedCut() != null;
+  }
+
+  /** Returns the task's own objects that the base lists. */
+  Set<String> listBaseObjects() {
+    return RunFile.listUnbundledNames(base.checkpoint.state().runs());
   }
 
   /** See {@link StandbyStore#promote}. */

@@ -52,6 +52,17 @@ class RoundTriggerTest {
     assertThat(collectRunTimesMs()).hasSizeBetween(30, 32);
   }
 
+  @Test
+  void runsSoonerForAnInputThatIsOlderThanUsual() {
+    scheduleInputs("a", 0);
+    scheduleInputs("b", 0);
+    loop.schedule(
+        Duration.ofMillis(90).plusNanos(1),
+        () -> trigger.onInput("a", Duration.ofMillis(20).toNanos()));
+
+    assertThat(collectRunTimesMs()).containsExactly(0, 100);
+  }
+
   private void scheduleInputs(String sender, int... timesMs) {
     for (int timeMs : timesMs) {
       loop.schedule(Duration.ofMillis(timeMs).plusNanos(1), () -> trigger.onInput(sender));
