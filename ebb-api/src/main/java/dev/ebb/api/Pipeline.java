@@ -2,6 +2,8 @@ package dev.ebb.api;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** A directed acyclic graph of stages, from input topics to output topics. */
@@ -12,6 +14,8 @@ public final class Pipeline {
   private static final String NAME_PATTERN = "[a-zA-Z0-9._-]{1,200}";
 
   private final List<Stage> stages = new ArrayList<>();
+  private final Set<String> stagesWithDeadLetters = new TreeSet<>();
+  private boolean stopsOnException;
 
   /** Returns the records that producers write to {@code topic}. */
   public Stream<Message> readFrom(String topic) {
@@ -19,9 +23,34 @@ public final class Pipeline {
     return new Stream<>(this, List.of(Stage.Input.of(source, null, Message.CODEC)));
   }
 
+  /**
+   * Makes an exception or a stack overflow stop its task, instead of writing a dead letter. Use it
+   * if later records must not overtake a failed one, as with changes of a row. The task waits for a
+   * deploy, or for {@code ebb skip}. Late records and failed outside calls remain dead letters.
+   */
+  public void stopOnException() {
+    stopsOnException = true;
+  }
+
+  /** Exempts one stage, such as a parser, from {@link #stopOnException}. */
+  public void allowDeadLetters(String stageName) {
+    stagesWithDeadLetters.add(stageName);
+  }
+
   /** Returns the stages in the order of their creation, which is topological. */
   public List<Stage> getStages() {
-    return List.copyOf(stages);
+    return stages.stream()
+        .map(
+            stage ->
+                new Stage(
+                    stage.index(),
+                    stage.name(),
+                    stage.operation(),
+                    stage.inputs(),
+                    stage.keyType(),
+                    stopsOnException
+                        && (stage.isTopic() || !stagesWithDeadLetters.contains(stage.name()))))
+        .toList();
   }
 
   /**
@@ -31,6 +60,11 @@ public final class Pipeline {
    */
   public void validate() {
     new PipelineValidator(stages).validateStages();
+    for (String name : stagesWithDeadLetters) {
+      if (stages.stream().noneMatch(stage -> !stage.isTopic() && stage.name().equals(name))) {
+        throw new InvalidPipelineException("allowDeadLetters names no stage: '" + name + "'");
+      }
+    }
   }
 
   Stage addStage(
@@ -38,7 +72,7 @@ public final class Pipeline {
       Stage.Operation operation,
       List<Stage.Input> inputs,
       @Nullable KeyType<?> keyType) {
-    var stage = new Stage(stages.size(), name, operation, inputs, Stage.eraseType(keyType));
+    var stage = new Stage(stages.size(), name, operation, inputs, Stage.eraseType(keyType), false);
     String kind = stage.isTopic() ? "topic" : "stage";
     if (!name.matches(NAME_PATTERN)) {
       throw new InvalidPipelineException(kind + " name '" + name + "' must match " + NAME_PATTERN);

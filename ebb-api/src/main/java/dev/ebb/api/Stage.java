@@ -14,13 +14,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param name for a source or a sink, the name of its topic
  * @param keyType null if the stage's input is not keyed
+ * @param stopsOnException see {@link Pipeline#stopOnException}
  */
 public record Stage(
     int index,
     String name,
     Operation operation,
     List<Input> inputs,
-    @Nullable KeyType<Object> keyType) {
+    @Nullable KeyType<Object> keyType,
+    boolean stopsOnException) {
   /** What a stage does with its records. */
   public sealed interface Operation {}
 

@@ -38,7 +38,8 @@ final class CheckedStages {
                     stage.name(),
                     wrapOperation(stage),
                     stage.inputs(),
-                    wrapKeyType(stage)))
+                    wrapKeyType(stage),
+                    stage.stopsOnException()))
         .toList();
   }
 

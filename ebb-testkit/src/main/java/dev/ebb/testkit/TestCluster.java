@@ -27,26 +27,35 @@ import org.jspecify.annotations.Nullable;
 final class TestCluster {
   private record LogEntry(int stepNumber, TaskId task, TestTask.Block block, int[] checksums) {}
 
+  /** A record of an output topic. */
+  record OutputRecord(int partition, Message message) {}
+
   private final Topology topology;
-  private final BiConsumer<String, Message> onOutput;
+  private final BiConsumer<String, OutputRecord> onOutput;
   private final Map<TaskId, TestTask> tasks = new LinkedHashMap<>();
-  private final Map<TaskId, List<Bytes>> pendingHandoffs = new LinkedHashMap<>();
+  private final TestChannels channels;
   private final List<LogEntry> log = new ArrayList<>();
   private final TestWatermarkExchange watermarks = new TestWatermarkExchange();
   private final TestCalls calls = new TestCalls();
   private long timeMs;
+  private boolean allowsOverlap;
 
   /** Counts the test's calls from 1. Step 0 starts the tasks. */
   private int stepNumber = -1;
 
-  TestCluster(Topology topology, long startTimeMs, BiConsumer<String, Message> onOutput) {
+  TestCluster(
+      Topology topology,
+      long startTimeMs,
+      TestChannels channels,
+      BiConsumer<String, OutputRecord> onOutput) {
     this.topology = topology;
+    this.channels = channels;
     this.onOutput = onOutput;
     timeMs = startTimeMs;
     for (Chain chain : topology.graph().getChains()) {
       for (int shard = 0; shard < topology.getShardCount(chain.index()); shard++) {
         var id = new TaskId(chain.index(), shard);
-        tasks.put(id, new TestTask(id, topology, new Output()));
+        tasks.put(id, new TestTask(id, topology, new Output(id)));
       }
     }
   }
@@ -63,12 +72,29 @@ final class TestCluster {
   void sendBatch(TaskId source, @Nullable SourceReport report, List<Message> messages) {
     stepNumber++;
     runBlock(source, report, messages, List.of());
+    while (!channels.isEmpty() && !(allowsOverlap && channels.chooseToDelay())) {
+      deliverNext();
+    }
+    if (channels.isEmpty()) {
+      exchangeWatermarks();
+    }
+  }
+
+  /** See {@link TestDriver#sendConcurrently}. */
+  void sendConcurrently(Runnable sends) {
+    allowsOverlap = true;
+    try {
+      sends.run();
+    } finally {
+      allowsOverlap = false;
+    }
     deliverHandoffs();
     exchangeWatermarks();
   }
 
   /** Stops at each wakeup on the way, so that every timer fires at exactly its time. */
   void advanceTime(long endTimeMs) {
+    deliverHandoffs();
     stepNumber++;
     while (true) {
       long nextTimeMs =
@@ -148,10 +174,14 @@ final class TestCluster {
   }
 
   private void deliverHandoffs() {
-    while (!pendingHandoffs.isEmpty()) {
-      TaskId target = pendingHandoffs.keySet().iterator().next();
-      runHandoffs(target, Objects.requireNonNull(pendingHandoffs.remove(target)));
+    while (!channels.isEmpty()) {
+      deliverNext();
     }
+  }
+
+  private void deliverNext() {
+    TestChannels.Delivery delivery = channels.takeDelivery();
+    runHandoffs(delivery.target(), delivery.handoffs());
   }
 
   private void runHandoffs(TaskId task, List<Bytes> handoffs) {
@@ -177,16 +207,23 @@ final class TestCluster {
   }
 
   private final class Output implements ChainOutput {
+    private final TaskId task;
+
+    Output(TaskId task) {
+      this.task = task;
+    }
+
     @Override
     public void appendHandoff(int targetChain, int targetShard, Encoder record) {
-      pendingHandoffs
-          .computeIfAbsent(new TaskId(targetChain, targetShard), _ -> new ArrayList<>())
-          .add(Bytes.wrap(record.toByteArray()));
+      channels.addHandoff(
+          task, new TaskId(targetChain, targetShard), Bytes.wrap(record.toByteArray()));
     }
 
     @Override
     public void appendMessage(String topic, long timestampMs, Encoder message) {
-      onOutput.accept(topic, Message.CODEC.fromByteArray(message.toByteArray()));
+      onOutput.accept(
+          topic,
+          new OutputRecord(task.shard(), Message.CODEC.fromByteArray(message.toByteArray())));
     }
   }
 }

@@ -16,6 +16,7 @@ import dev.ebb.runtime.graph.RecordingParameters;
 import dev.ebb.runtime.graph.Topology;
 import dev.ebb.runtime.keyed.ShardSelector;
 import dev.ebb.runtime.operator.RedriveHeader;
+import dev.ebb.runtime.operator.StageFailedError;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -25,12 +26,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a pipeline through the production operators, in the calling thread and on a clock that the
@@ -42,6 +45,7 @@ public final class TestDriver implements AutoCloseable {
     private final BiConsumer<Pipeline, Parameters> definition;
     private final Map<String, String> parameters = new TreeMap<>();
     private int shardCount = 1;
+    private @Nullable Long interleavingSeed;
 
     /** Later than real event times, because a watermark never passes the task's time. */
     private Instant startTime = Instant.parse("2100-01-01T00:00:00Z");
@@ -62,6 +66,15 @@ public final class TestDriver implements AutoCloseable {
       return this;
     }
 
+    /**
+     * Delivers the records between tasks in a random order that {@code seed} determines, as a
+     * cluster may: only those from one task to one other keep their order. Use several shards.
+     */
+    public Builder setInterleavingSeed(long seed) {
+      interleavingSeed = seed;
+      return this;
+    }
+
     public Builder setStartTime(Instant time) {
       startTime = time;
       return this;
@@ -77,7 +90,7 @@ public final class TestDriver implements AutoCloseable {
   private final Map<String, String> parameterValues;
   private final int shardCount;
   private final Topology topology;
-  private final Map<String, List<Message>> outputs = new TreeMap<>();
+  private final Map<String, List<TestCluster.OutputRecord>> outputs = new TreeMap<>();
   private final TestCluster cluster;
   private long nextSourceId;
   private boolean hasFailed;
@@ -102,7 +115,11 @@ public final class TestDriver implements AutoCloseable {
         new TestCluster(
             topology,
             builder.startTime.toEpochMilli(),
-            (topic, message) -> getOutputQueue(topic).add(message));
+            new TestChannels(
+                builder.interleavingSeed == null
+                    ? null
+                    : new SplittableRandom(builder.interleavingSeed)),
+            (topic, output) -> getOutputQueue(topic).add(output));
     advanceTime(Duration.ZERO);
   }
 
@@ -145,6 +162,14 @@ public final class TestDriver implements AutoCloseable {
     runChecked(() -> cluster.sendBatch(source, null, List.of(stampMessage(message))));
   }
 
+  /**
+   * Runs {@code sends}, and then finishes all that its messages cause. With {@link
+   * Builder#setInterleavingSeed}, a message may overtake the effects of earlier ones.
+   */
+  public void sendConcurrently(Runnable sends) {
+    runChecked(() -> cluster.sendConcurrently(sends));
+  }
+
   /** Connects a Kafka topic with {@code partitionCount} partitions to the input {@code topic}. */
   public TestSource connectSource(String topic, int partitionCount) {
     var source = new TestSource(this, topic, nextSourceId, partitionCount);
@@ -179,9 +204,17 @@ public final class TestDriver implements AutoCloseable {
 
   /** Removes and returns what {@code topic} has received, in the order of emission. */
   public List<Message> takeMessages(String topic) {
-    List<Message> messages = List.copyOf(getOutputQueue(topic));
-    getOutputQueue(topic).clear();
-    return messages;
+    return takeOutputs(topic).stream().map(TestCluster.OutputRecord::message).toList();
+  }
+
+  /** Like {@link #takeMessages}, by partition. Only within one does a consumer see an order. */
+  public Map<Integer, List<Message>> takeMessagesByPartition(String topic) {
+    return takeOutputs(topic).stream()
+        .collect(
+            Collectors.groupingBy(
+                TestCluster.OutputRecord::partition,
+                TreeMap::new,
+                Collectors.mapping(TestCluster.OutputRecord::message, Collectors.toList())));
   }
 
   public <T> List<T> takeValues(String topic, Format<T> format) {
@@ -251,6 +284,9 @@ public final class TestDriver implements AutoCloseable {
     } catch (ContractViolation e) {
       hasFailed = true;
       throw new AssertionError(e.getMessage(), e);
+    } catch (StageFailedError e) {
+      hasFailed = true;
+      throw new AssertionError("a task has stopped: its stage " + e.getMessage(), e);
     }
   }
 
@@ -262,7 +298,13 @@ public final class TestDriver implements AutoCloseable {
     return getByTopic(chainIndexes, "input", topic);
   }
 
-  private List<Message> getOutputQueue(String topic) {
+  private List<TestCluster.OutputRecord> takeOutputs(String topic) {
+    List<TestCluster.OutputRecord> taken = List.copyOf(getOutputQueue(topic));
+    getOutputQueue(topic).clear();
+    return taken;
+  }
+
+  private List<TestCluster.OutputRecord> getOutputQueue(String topic) {
     return getByTopic(outputs, "output", topic);
   }
 

@@ -9,6 +9,7 @@ import dev.ebb.runtime.keyed.compat.ChangedKeyError;
 import dev.ebb.runtime.operator.Call;
 import dev.ebb.runtime.operator.CallGuard;
 import dev.ebb.runtime.operator.OutputLimit;
+import dev.ebb.runtime.operator.StageFailedError;
 import dev.ebb.runtime.operator.UserCode;
 import java.util.Arrays;
 import java.util.List;
@@ -39,7 +40,10 @@ record CallFailure(
         switch (thrown) {
           case Error _ when isDeliberateStop(thrown) -> Action.STOP;
           case StackOverflowError _
-              when !guard.isRepeatingBlock() && call != null && !hasExhaustedSkips(guard, call) ->
+              when !guard.isRepeatingBlock()
+                  && !guard.stopsOnException()
+                  && call != null
+                  && !hasExhaustedSkips(guard, call) ->
               Action.SKIP;
           default -> Action.RETRY;
         };
@@ -92,7 +96,9 @@ record CallFailure(
   }
 
   private static boolean isDeliberateStop(Throwable error) {
-    return error instanceof OutputLimit.ExceededError || error instanceof ChangedKeyError;
+    return error instanceof OutputLimit.ExceededError
+        || error instanceof StageFailedError
+        || error instanceof ChangedKeyError;
   }
 
   /** An automatic skip that keeps failing, or missing its record, must not recur without end. */

@@ -162,6 +162,17 @@ public final class CallGuard {
     return isReplay && !mayDiverge;
   }
 
+  /** Returns whether only an operator may skip the call in progress. */
+  public boolean stopsOnException() {
+    CallSite current = site;
+    return current != null && current.getTargetStage().stopsOnException();
+  }
+
+  /** Returns whether {@code cause} stands for a decision to skip its call. */
+  static boolean isSkip(Throwable cause) {
+    return cause instanceof SkipException;
+  }
+
   /** Returns whether the dead letter for {@code cause} must not run its record's code. */
   static boolean hasDeadLetterFailed(Throwable cause) {
     return cause instanceof SkipException && cause.toString().endsWith(DEAD_LETTER_FAILURE);
@@ -235,6 +246,8 @@ public final class CallGuard {
     try {
       if (isRepeatingBlock()) {
         largeStack.execute(retry);
+      } else if (stopsOnException()) {
+        throw new StageFailedError(overflow);
       } else {
         addDecision(caller, UserCode.copyFailure(overflow).toString());
         retry.run();

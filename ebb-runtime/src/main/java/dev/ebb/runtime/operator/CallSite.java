@@ -1,5 +1,6 @@
 package dev.ebb.runtime.operator;
 
+import dev.ebb.api.Stage;
 import org.jspecify.annotations.Nullable;
 
 /** A point at which a chain calls user code, on one record after another. */
@@ -28,6 +29,9 @@ interface CallSite {
 
   /** Returns the call in progress, or null. Another thread may ask while that call blocks. */
   @Nullable Call describeCall();
+
+  /** Returns the stage that takes the records. */
+  Stage getTargetStage();
 
   /** Undoes the call in progress. */
   default void abortCall() {}

@@ -172,6 +172,11 @@ final class CombineGroups implements CallSite {
   }
 
   @Override
+  public Stage getTargetStage() {
+    return operator.stage;
+  }
+
+  @Override
   public int getSiteId() {
     return Kind.COMBINE_GROUPS.getSiteId(operator.stage.index());
   }

@@ -1,5 +1,6 @@
 package dev.ebb.runtime.operator;
 
+import dev.ebb.api.LateRecordException;
 import dev.ebb.api.Message;
 import dev.ebb.api.Stage;
 import dev.ebb.api.codec.Bytes;
@@ -99,6 +100,7 @@ final class DeadLetters {
       return;
     }
     Stage stage = edge.target();
+    stopIfRequired(stage, cause);
     checksum.update(stage.index());
     String keyText = chain.formatKey(key);
     Bytes messageKey = keyText == null ? null : Bytes.encodeUtf8(keyText);
@@ -121,6 +123,15 @@ final class DeadLetters {
     } else if (input == null || !tryWriteEarlierInput(stage, input, key, messageKey, cause)) {
       writeDeadLetter(
           stage.name(), new Message(messageKey, describeRecord(record)), cause, () -> null);
+    }
+  }
+
+  private void stopIfRequired(Stage stage, Throwable cause) {
+    if (stage.stopsOnException()
+        && !chain.isSpeculative
+        && !CallGuard.isSkip(cause)
+        && !(cause instanceof LateRecordException)) {
+      throw new StageFailedError(cause);
     }
   }
 
@@ -198,6 +209,7 @@ final class DeadLetters {
   /** Writes a timer whose call has failed, so that a replay can set it again. */
   void addTimer(
       Stage stage, String input, Object key, long timeMs, Throwable cause, CRC32C checksum) {
+    stopIfRequired(stage, cause);
     checksum.update(stage.index());
     RedriveHeader.Id id = createNegativeId();
     writeDeadLetter(

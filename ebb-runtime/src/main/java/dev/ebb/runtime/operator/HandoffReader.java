@@ -1,6 +1,7 @@
 package dev.ebb.runtime.operator;
 
 import dev.ebb.api.KeyType;
+import dev.ebb.api.Stage;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.CellCodec;
 import dev.ebb.api.codec.Codec;
@@ -61,6 +62,11 @@ final class HandoffReader implements CallSite {
 
   Operator getTarget() {
     return target;
+  }
+
+  @Override
+  public Stage getTargetStage() {
+    return edge.target();
   }
 
   @Override

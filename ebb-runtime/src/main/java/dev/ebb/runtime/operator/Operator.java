@@ -344,6 +344,11 @@ abstract class Operator implements Context<Object>, CallSite {
   }
 
   @Override
+  public final Stage getTargetStage() {
+    return stage;
+  }
+
+  @Override
   public final int getSiteId() {
     return Kind.STAGE.getSiteId(stage.index());
   }

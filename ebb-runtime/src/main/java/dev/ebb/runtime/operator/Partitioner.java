@@ -1,6 +1,7 @@
 package dev.ebb.runtime.operator;
 
 import dev.ebb.api.KeyType;
+import dev.ebb.api.Stage;
 import dev.ebb.api.codec.CellCodec;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Encoder;
@@ -99,6 +100,11 @@ final class Partitioner implements CallSite {
   /** Returns whether the edge starts in this task's chain, and does not only end there. */
   boolean hasLocalUpstream() {
     return chain.topology.graph().getChainIndex(edge.upstream()) == chain.task.chain();
+  }
+
+  @Override
+  public Stage getTargetStage() {
+    return edge.target();
   }
 
   @Override

@@ -7,6 +7,8 @@ import dev.ebb.worker.topic.TopicService.TopicDescriptor;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
 
 /** The topics of a running cluster. */
 public final class Topics {
@@ -31,10 +33,15 @@ public final class Topics {
 
   /** Passes each output, restored ones too, to {@code observer} once, with its topic's name. */
   public void consumeOutputs(int restoreCount, BiConsumer<String, Message> observer) {
+    consumePartitions(restoreCount, (topic, _) -> message -> observer.accept(topic, message));
+  }
+
+  /** Like {@link #consumeOutputs}, with an observer for each topic's name and partition. */
+  public void consumePartitions(
+      int restoreCount, BiFunction<String, Integer, Consumer<Message>> observers) {
     for (TopicDescriptor topic : descriptors) {
       for (int partition = 0; !topic.isInput() && partition < topic.partitionCount(); partition++) {
-        var history =
-            new OutputHistory(topic, partition, message -> observer.accept(topic.name(), message));
+        var history = new OutputHistory(topic, partition, observers.apply(topic.name(), partition));
         for (int count = 0; count < restoreCount; count++) {
           history.allowRestoreJump();
         }

@@ -272,6 +272,12 @@ public final class StateUpgrade {
         new KeyType<>(
             keyType.codec(),
             (key, text) -> LegacyForm.run(() -> keyType.textWriter().accept(key, text)));
-    return new Stage(stage.index(), stage.name(), stage.operation(), stage.inputs(), bound);
+    return new Stage(
+        stage.index(),
+        stage.name(),
+        stage.operation(),
+        stage.inputs(),
+        bound,
+        stage.stopsOnException());
   }
 }
