@@ -25,6 +25,8 @@
     <module>ebb-planner</module>
     <module>ebb-runtime</module>
     <module>ebb-deploy</module>
+    <module>ebb-sql</module>
+    <module>ebb-sql-compiler</module>
     <module>ebb-worker</module>
     <module>ebb-testkit</module>
     <module>ebb-backup</module>
@@ -41,6 +43,8 @@
     <module>benchmarks/baselines</module>
     <module>benchmarks/pipelines</module>
     <module>simulation-tests</module>
+    <module>test-support</module>
+    <module>sql-tests</module>
     <module>system-tests</module>
     <module>fault-tests</module>
   </modules>
@@ -121,6 +125,11 @@
         <groupId>org.locationtech.jts</groupId>
         <artifactId>jts-core</artifactId>
         <version>1.20.0</version>
+      </dependency>
+      <dependency>
+        <groupId>org.postgresql</groupId>
+        <artifactId>postgresql</artifactId>
+        <version>42.7.13</version>
       </dependency>
       <dependency>
         <groupId>org.awaitility</groupId>

@@ -18,6 +18,12 @@
   <dependencies>
     <dependency>
       <groupId>dev.ebb</groupId>
+      <artifactId>ebb-test-support</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.ebb</groupId>
       <artifactId>ebb-avro</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>

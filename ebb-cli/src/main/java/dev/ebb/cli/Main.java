@@ -27,6 +27,7 @@ import dev.ebb.cli.node.JvmThreadPriority;
 import dev.ebb.cli.node.NodeCommand;
 import dev.ebb.cli.options.Failures;
 import dev.ebb.cli.options.Quantities;
+import dev.ebb.cli.sql.SqlCommand;
 import dev.ebb.cli.topic.ConsumeCommand;
 import dev.ebb.cli.topic.ProduceCommand;
 import dev.ebb.cli.topic.StateCommand;
@@ -59,6 +60,7 @@ public final class Main {
           HistoryCommand.class,
           ProfileCommand.class,
           DeployCommand.class,
+          SqlCommand.class,
           ProduceCommand.class,
           ConsumeCommand.class,
           ConnectCommand.class,

@@ -18,6 +18,7 @@ import dev.ebb.benchmarks.cluster.FreePorts;
 import dev.ebb.connectors.common.TrialWriter;
 import dev.ebb.connectors.common.UnknownFailure;
 import dev.ebb.connectors.jdbc.JdbcSinkFactory;
+import dev.ebb.testsupport.PostgreSql;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;

@@ -11,6 +11,7 @@ import dev.ebb.benchmarks.cluster.FreePorts;
 import dev.ebb.clients.FaultyHttpPeer.Fault;
 import dev.ebb.process.EbbProcesses;
 import dev.ebb.process.PipelineJars;
+import dev.ebb.testsupport.PostgreSql;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;

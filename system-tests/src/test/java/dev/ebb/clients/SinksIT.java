@@ -8,6 +8,7 @@ import com.sun.net.httpserver.HttpServer;
 import dev.ebb.api.sink.SinkFactory;
 import dev.ebb.benchmarks.cluster.FreePorts;
 import dev.ebb.process.EbbProcesses;
+import dev.ebb.testsupport.PostgreSql;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;

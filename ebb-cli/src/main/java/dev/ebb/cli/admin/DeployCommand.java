@@ -25,7 +25,7 @@ import picocli.CommandLine.Option;
 /** {@code ebb deploy}. */
 @Command(
     name = "deploy",
-    description = "Roll a new jar or new parameters through a running cluster.")
+    description = "Roll a new jar, new parameters or a new script through a running cluster.")
 public final class DeployCommand implements Callable<Integer> {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
 

@@ -50,6 +50,14 @@ record ClusterDirectory(Path root) {
     return root.resolve("node-arguments");
   }
 
+  Path getScriptFile() {
+    return root.resolve("script.sql");
+  }
+
+  Path getPlanFile() {
+    return root.resolve("plan.json");
+  }
+
   Path getStoreDirectory() {
     return root.resolve("store");
   }

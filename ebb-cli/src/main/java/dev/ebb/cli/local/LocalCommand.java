@@ -18,6 +18,7 @@ import dev.ebb.cli.options.ScalingOptions;
 import dev.ebb.cli.options.ScalingOptions.WorkerRange;
 import dev.ebb.cli.options.StoreOptions;
 import dev.ebb.cli.options.TaskOptions;
+import dev.ebb.cli.sql.SqlScript;
 import dev.ebb.cluster.Address;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.control.CoordinatorClient;
@@ -29,6 +30,7 @@ import dev.ebb.cluster.system.NettyNetwork;
 import dev.ebb.coordinator.ClusterStatus;
 import dev.ebb.state.objects.DirectoryObjectStore;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -59,6 +61,7 @@ public final class LocalCommand implements Callable<Integer> {
   private static final Set<String> SUPERVISOR_OPTIONS =
       Set.of(
           ConfigFile.OPTION_NAME,
+          "--sql",
           "--data",
           "--port",
           "--http-port",
@@ -70,9 +73,7 @@ public final class LocalCommand implements Callable<Integer> {
 
   @Spec private CommandSpec spec;
 
-  @Mixin
-  @SuppressWarnings("UnusedVariable") // The nodes get these options as given, through the spec.
-  private PipelineOptions pipelineOptions;
+  @Mixin private PipelineOptions pipelineOptions;
 
   @Option(
       names = "--data",
@@ -118,20 +119,27 @@ public final class LocalCommand implements Callable<Integer> {
       cpuSet.checkAvailable();
     }
     var directory = new ClusterDirectory(dataDirectory.toAbsolutePath().normalize());
+    SqlScript script = pipelineOptions.readScript().orElse(null);
+    byte[] plan = script == null ? null : script.compileFirstPlan();
     DataDirectoryLock.acquire(directory.root()).close(); // Explains an unusable directory.
     ObjectStore store = openStore(directory);
     if (!migration.migrateIfNeeded(directory.root(), directory.readClusterIdFiles(), store)) {
       return 0;
     }
     try (var _ = DataDirectoryLock.acquire(directory.root())) {
+      var arguments = new ArrayList<>(createSharedArguments(directory, workers));
+      if (script != null) {
+        // A node may restart after the user has edited the script for a deploy.
+        arguments.add("--sql=" + Files.writeString(directory.getScriptFile(), script.text()));
+        arguments.add("--sql-plan=" + Files.write(directory.getPlanFile(), plan));
+      }
       var commands =
           new NodeCommandFactory(
               directory,
               directory.loadCoordinators(),
               workers.min(),
               kafkaPort,
-              ArgumentsFile.writeArguments(
-                  directory.getArgumentsFile(), createSharedArguments(directory, workers)));
+              ArgumentsFile.writeArguments(directory.getArgumentsFile(), arguments));
       runCluster(commands, store);
     }
     return 0;

@@ -1,6 +1,7 @@
 package dev.ebb.cli.options;
 
 import dev.ebb.cluster.system.ConfigurationException;
+import dev.ebb.deploy.SqlCompiler;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.time.Duration;
@@ -42,6 +43,10 @@ public final class Failures {
   public static int report(Throwable failure) {
     if (failure instanceof CompletionException && failure.getCause() != null) {
       return report(failure.getCause());
+    }
+    if (failure instanceof SqlCompiler.RefusedScriptException) {
+      System.err.println(failure.getMessage()); // Editors expect the position at the line's start.
+      return ConfigurationException.EXIT_CODE;
     }
     if (failure instanceof FileSystemException file && file.getReason() == null) {
       // Its message is only the path.

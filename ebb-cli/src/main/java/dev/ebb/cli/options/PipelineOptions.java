@@ -2,6 +2,8 @@ package dev.ebb.cli.options;
 
 import dev.ebb.backup.RestoredStore;
 import dev.ebb.backup.StoreOwner;
+import dev.ebb.cli.sql.SqlDeployments;
+import dev.ebb.cli.sql.SqlScript;
 import dev.ebb.cluster.control.ControlMessage;
 import dev.ebb.cluster.io.ObjectStore;
 import dev.ebb.cluster.metadata.ClusterSeed;
@@ -84,9 +86,19 @@ public final class PipelineOptions {
     if (cluster.deployment().getVersion() > 1) {
       LOG.info("{}", describeResumedVersion(cluster.deployment().getVersion()));
     } else if (cluster.candidate() == null && !code.isEmpty()) {
-      checkResumable(
-          cluster.deployment(), draftFirstVersion(maxWorkers, /* isNew= */ false).deployment());
+      Deployment stored = cluster.deployment();
+      Optional<SqlScript> script = readScript();
+      if (script.isEmpty()) {
+        checkResumable(stored, draftFirstVersion(maxWorkers, /* isNew= */ false).deployment());
+      } else if (!SqlDeployments.runsScript(stored, script.get())) {
+        throw createMismatch("other code than that of --sql");
+      }
     }
+  }
+
+  /** Returns the script of {@code --sql}. */
+  public Optional<SqlScript> readScript() throws IOException {
+    return code.readScript();
   }
 
   /** Throws unless the two deployments differ in their shard counts at most. */
@@ -101,7 +113,7 @@ public final class PipelineOptions {
   public static String describeResumedVersion(int version) {
     return "the cluster runs version "
         + version
-        + " from 'ebb deploy', and ignores --pipeline, --jar and --param";
+        + " from 'ebb deploy', and ignores --sql, --pipeline, --jar and --param";
   }
 
   private PipelineSource.Draft draftFirstVersion(int maxWorkers, boolean isNew) throws IOException {
@@ -149,7 +161,7 @@ public final class PipelineOptions {
     return new ConfigurationException(
         "the cluster was created with "
             + difference
-            + ". Start it without --pipeline, --jar and --param, and then change them with 'ebb"
-            + " deploy'");
+            + ". Start it without --sql, --pipeline, --jar and --param, and then change them with"
+            + " 'ebb deploy'");
   }
 }

@@ -53,7 +53,7 @@ class OptionsTest {
     var store = new DirectoryObjectStore(directory);
     store.initialize();
     assertThatThrownBy(() -> new PipelineOptions().prepareSeed(store, 3))
-        .hasMessage("--pipeline is required");
+        .hasMessage("--pipeline or --sql is required");
     store.put(MetadataStore.NAME, new byte[Long.BYTES]);
     assertThatCode(() -> new PipelineOptions().prepareSeed(store, 3)).doesNotThrowAnyException();
   }

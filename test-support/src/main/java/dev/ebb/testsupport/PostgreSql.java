@@ -1,6 +1,5 @@
-package dev.ebb.clients;
+package dev.ebb.testsupport;
 
-import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
@@ -12,26 +11,28 @@ import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.StringJoiner;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A PostgreSQL server on loopback, with the programs in the directory {@code EBB_POSTGRESQL_BIN}.
  */
-final class PostgreSql implements AutoCloseable {
-  static final String USER = "ebb";
-  static final String PASSWORD = "staple-orange-window";
-  static final Path PGBOUNCER = Path.of("/usr/sbin/pgbouncer");
+public final class PostgreSql implements AutoCloseable {
+  public static final String USER = "ebb";
+  public static final String PASSWORD = "staple-orange-window";
+  public static final Path PGBOUNCER = Path.of("/usr/sbin/pgbouncer");
 
   private final Path directory;
   private final int port;
-  private Process pooler;
+  private @Nullable Process pooler;
 
-  PostgreSql(int port) throws IOException, InterruptedException {
+  public PostgreSql(int port) throws IOException, InterruptedException {
     this.port = port;
     directory = Files.createTempDirectory("ebb-postgresql");
     Files.writeString(directory.resolve("password"), PASSWORD);
@@ -54,12 +55,12 @@ final class PostgreSql implements AutoCloseable {
     startServer();
   }
 
-  String getUrl() {
+  public String getUrl() {
     return "jdbc:postgresql://127.0.0.1:" + port + "/postgres";
   }
 
   /** Starts PgBouncer, which lends one backend to each transaction in turn, and returns its URL. */
-  String startPooler(int poolerPort) throws IOException {
+  public String startPooler(int poolerPort) throws IOException {
     Files.writeString(directory.resolve("users"), "\"%s\" \"%s\"".formatted(USER, PASSWORD));
     Files.writeString(
         directory.resolve("pooler.ini"),
@@ -86,18 +87,18 @@ final class PostgreSql implements AutoCloseable {
             .start();
     String url = "jdbc:postgresql://127.0.0.1:" + poolerPort + "/postgres";
     await()
-        .atMost(Program.TIMEOUT)
+        .atMost(Duration.ofMinutes(2))
         .ignoreExceptions()
         .until(() -> executeSql(url, "SELECT 1").size() == 1);
     return url;
   }
 
-  List<String> executeSql(String sql) throws SQLException {
+  public List<String> executeSql(String sql) throws SQLException {
     return executeSql(getUrl(), sql);
   }
 
   /** Returns each row as its values, separated by spaces. */
-  List<String> executeSql(String url, String sql) throws SQLException {
+  public List<String> executeSql(String url, String sql) throws SQLException {
     try (Connection connection = DriverManager.getConnection(url, USER, PASSWORD);
         Statement statement = connection.createStatement()) {
       var lines = new ArrayList<String>();
@@ -116,7 +117,7 @@ final class PostgreSql implements AutoCloseable {
   }
 
   /** Ends the server without a shutdown, so that it must recover. */
-  void crashAndRestart() throws IOException, InterruptedException {
+  public void crashAndRestart() throws IOException, InterruptedException {
     runProgram("pg_ctl", "stop", "--mode=immediate");
     startServer();
   }
@@ -151,7 +152,9 @@ final class PostgreSql implements AutoCloseable {
     Process process =
         new ProcessBuilder(command).directory(directory.toFile()).redirectErrorStream(true).start();
     String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
-    assertThat(process.waitFor()).as(output).isZero();
+    if (process.waitFor() != 0) {
+      throw new IOException(name + " has failed: " + output);
+    }
   }
 
   private static boolean isRoot() {

@@ -1,0 +1,64 @@
+package dev.ebb.sql.plan;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A typed scalar expression over the columns of one row. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+public sealed interface Expression {
+  SqlType type();
+
+  /** The column at {@code index}. */
+  record Reference(int index, SqlType type) implements Expression {}
+
+  /** The cast of {@code text} to {@code type}. An interval's text is its number. */
+  record Literal(@Nullable String text, SqlType type) implements Expression {
+    public static final Literal TRUE = new Literal("TRUE", SqlType.BOOLEAN);
+  }
+
+  /** The result of {@code function}. */
+  record Call(ScalarFunction function, List<Expression> arguments, SqlType type)
+      implements Expression {}
+
+  /** Returns this expression and all within it. */
+  default Stream<Expression> streamParts() {
+    return Stream.of(this).mapMulti(Expression::visitParts);
+  }
+
+  private void visitParts(Consumer<Expression> visitor) {
+    visitor.accept(this);
+    if (this instanceof Call call) {
+      call.arguments().forEach(argument -> argument.visitParts(visitor));
+    }
+  }
+
+  /** Returns the indexes of the columns that this expression reads. */
+  default IntStream streamColumnIndexes() {
+    return streamParts()
+        .filter(Reference.class::isInstance)
+        .mapToInt(part -> ((Reference) part).index());
+  }
+
+  default Expression replaceReferences(Function<Reference, Expression> replacer) {
+    return switch (this) {
+      case Reference reference -> replacer.apply(reference);
+      case Literal _ -> this;
+      case Call(var function, var arguments, var type) ->
+          new Call(
+              function,
+              arguments.stream().map(argument -> argument.replaceReferences(replacer)).toList(),
+              type);
+    };
+  }
+
+  default Expression mapColumnIndexes(IntUnaryOperator mapper) {
+    return replaceReferences(
+        reference -> new Reference(mapper.applyAsInt(reference.index()), reference.type()));
+  }
+}
