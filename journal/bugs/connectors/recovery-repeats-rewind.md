@@ -7,6 +7,6 @@
 **Fix.** A rewind has an id, from feature level 5 on. Its first preparation stores that in the input topic, with the truncation count that it gives all partitions. A later one reuses the count, and so moves only
 the partitions that lack it. An id from the time and the previous assignment would need no format, but would ignore an operator who repeats the rewind on purpose.
 
-**Test.** `StartPlannerTest.repeatsARewindOnlyWhereItHasNotBegun`.
+**Test.** `SourcePreparationTest.recoveredRewindMovesNoPartitionAgain`.
 
-**Limit.** Only the latest id is stored, so a snapshot from before two finished rewinds still repeats the first.
+**Later.** The first version stored only the latest id, so a snapshot from before two finished rewinds repeated the first. Each rewind now has a mark of its own.

@@ -10,4 +10,5 @@
 
 **Test.** `StartPlannerTest.rewindDoesNotReturnAPartitionThatStaysToItsEarlierOffset` and `ordersTheMarkOfARewindAfterOneThatMovedNoPartition`. The original case then had 17,679 records, each once.
 
-**Cost.** If `ebb recover` returns to metadata with an unfinished rewind, a partition that had stayed and has since passed the time moves back to it.
+**What it broke.** If `ebb recover` returned to metadata with an unfinished rewind, a partition that had stayed and had since passed the time moved back to it: nothing showed that the rewind had reached it.
+The preparation now stores a mark with the rewind's truncation count for each partition that stays, before any copier of the new revision starts. `SourcePreparationTest.recoveredRewindMovesNoPartitionAgain` replaces the expected failure.

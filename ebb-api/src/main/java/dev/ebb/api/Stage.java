@@ -23,6 +23,9 @@ public record Stage(
     List<Input> inputs,
     @Nullable KeyType<Object> keyType,
     boolean stopsOnException) {
+  /** What {@link #describeTiming} returns for a stage that does not use event time. */
+  public static final String TASK_TIMING = "task time";
+
   /** What a stage does with its records. */
   public sealed interface Operation {}
 
@@ -221,7 +224,7 @@ public record Stage(
         && function instanceof TimingProvider provider) {
       return provider.describeTiming();
     }
-    return usesEventTime() ? "event time" : "task time";
+    return usesEventTime() ? "event time" : TASK_TIMING;
   }
 
   /** Returns whether this stage encodes its inputs with their streams' codecs, to keep them. */

@@ -98,7 +98,7 @@ final class ConnectorInstance {
   ConnectorReport takeReport() {
     ConnectorRuntime.Progress progress =
         loaded == null
-            ? new ConnectorRuntime.Progress(0, 0, List.of())
+            ? new ConnectorRuntime.Progress(0, 0, 0, List.of())
             : loaded.runtime.takeProgress();
     Problem problem =
         Stream.of(
@@ -119,6 +119,7 @@ final class ConnectorInstance {
         connector.revision(),
         progress.lagRecords(),
         progress.copiedRecords(),
+        progress.skippedRecords(),
         problem);
   }
 

@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
  * @param state "starting", "running", "retrying", "failed", "refused", "stopping", "released",
  *     "stopped" or "interrupted"
  * @param copiedRecords since this leader's election
+ * @param skippedRecords those that it has not copied for {@code --allow-loss} or {@code --skip},
+ *     since then
  * @param error why it is retrying, has failed or is refused, or else null
  */
 public record ConnectorStatus(
@@ -19,6 +21,7 @@ public record ConnectorStatus(
     boolean isDetached,
     long lagRecords,
     long copiedRecords,
+    long skippedRecords,
     @Nullable String error) {
   /**
    * The answer to the renewal of a lease.

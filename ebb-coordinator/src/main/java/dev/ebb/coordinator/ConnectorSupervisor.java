@@ -33,6 +33,7 @@ final class ConnectorSupervisor {
   private final Proposer proposer;
   private final Map<Incarnation, List<ConnectorReport>> reportsByWorker = new LinkedHashMap<>();
   private final Map<String, Long> copiedRecordCounts = new HashMap<>();
+  private final Map<String, Long> skippedRecordCounts = new HashMap<>();
   private final Map<String, Lease> leases = new HashMap<>();
 
   ConnectorSupervisor(EventLoop loop, ClusterState state, Proposer proposer) {
@@ -48,15 +49,15 @@ final class ConnectorSupervisor {
 
   void recordReports(Incarnation worker, List<ConnectorReport> reports) {
     reportsByWorker.put(worker, reports);
-    reports.forEach(
-        report -> copiedRecordCounts.merge(report.name(), report.copiedRecords(), Long::sum));
+    for (ConnectorReport report : reports) {
+      copiedRecordCounts.merge(report.name(), report.copiedRecords(), Long::sum);
+      skippedRecordCounts.merge(report.name(), report.skippedRecords(), Long::sum);
+    }
   }
 
   ConnectorStatus.Lease renewLease(String name, long commandId) {
     Optional<Connector> connector =
-        state.getCatalog().listConnectors().stream()
-            .filter(each -> each.getName().equals(name))
-            .findAny();
+        streamListed().filter(each -> each.getName().equals(name)).findAny();
     Optional<Connector> own = connector.filter(each -> each.definition().commandId() == commandId);
     own.ifPresent(this::startLease);
     return new ConnectorStatus.Lease(
@@ -87,9 +88,7 @@ final class ConnectorSupervisor {
   }
 
   List<ConnectorStatus> listConnectors(boolean includesReasons) {
-    return state.getCatalog().listConnectors().stream()
-        .map(each -> describeConnector(each, includesReasons))
-        .toList();
+    return streamListed().map(each -> describeConnector(each, includesReasons)).toList();
   }
 
   List<String> describeWaits(boolean includesReasons) {
@@ -104,6 +103,11 @@ final class ConnectorSupervisor {
       }
     }
     return waits;
+  }
+
+  private Stream<Connector> streamListed() {
+    return state.getCatalog().listConnectors().stream()
+        .filter(each -> each.state() != Connector.State.REMOVED);
   }
 
   private void startLease(Connector connector) {
@@ -132,7 +136,7 @@ final class ConnectorSupervisor {
         switch (connector.state()) {
           case PREPARING -> "starting";
           case PREPARED -> "running";
-          case RELEASED, STOPPED, INTERRUPTED ->
+          case RELEASED, STOPPED, INTERRUPTED, REMOVED ->
               reports.isEmpty() ? formatName(connector.state()) : "stopping";
         };
     return new ConnectorStatus(
@@ -144,6 +148,7 @@ final class ConnectorSupervisor {
         definition.isDetached(),
         reports.stream().mapToLong(ConnectorReport::lagRecords).sum(),
         copiedRecordCounts.getOrDefault(definition.name(), 0L),
+        skippedRecordCounts.getOrDefault(definition.name(), 0L),
         problem.map(Problem::message).orElse(null));
   }
 

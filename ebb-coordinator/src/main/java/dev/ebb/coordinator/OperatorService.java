@@ -99,7 +99,7 @@ final class OperatorService implements AutoCloseable {
       case OperatorRequest.Deploy(Deployment deployment, boolean mayChangeKeys) ->
           new Command.ProposeDeployment(deployment, mayChangeKeys);
       case OperatorRequest.ChangeConnector(String name, ConnectorChange change) ->
-          new Command.ChangeCatalog(new CatalogChange.ChangeConnector(name, change));
+          createConnectorChange(name, change);
       case OperatorRequest.RaiseFeatureLevel(int level) -> createRaise(level);
       case OperatorRequest.ConfigureTopic(var change) -> new Command.ChangeCatalog(change);
     };
@@ -117,6 +117,20 @@ final class OperatorService implements AutoCloseable {
       throw new IllegalArgumentException(refusal.get());
     }
     return new Command.RaiseFeatureLevel(level);
+  }
+
+  private Command createConnectorChange(String name, ConnectorChange change) {
+    Deployment deployment = state.getDeployment();
+    if (change instanceof ConnectorChange.Rewind rewind
+        && !rewind.allowsDuplicates()
+        && deployment != null) {
+      state.getCatalog().listConnectors().stream()
+          .filter(connector -> connector.getName().equals(name))
+          .forEach(
+              connector ->
+                  RewindCheck.checkRewind(deployment.layout(), connector.definition().topic()));
+    }
+    return new Command.ChangeCatalog(new CatalogChange.ChangeConnector(name, change));
   }
 
   private Command createScale(@Nullable Integer workerCount) {

@@ -54,7 +54,7 @@ class ConnectorSupervisorTest {
         worker.client.changeCatalog(
             new CatalogChange.ChangeConnector(
                 "sink", new ConnectorChange.Start(definition, 1, true))));
-    worker.client.reportConnectors(List.of(new ConnectorReport("sink", 1, 0, 0, problem)));
+    worker.client.reportConnectors(List.of(new ConnectorReport("sink", 1, 0, 0, 0, problem)));
     cluster.runForMillis(100);
   }
 }

@@ -119,7 +119,8 @@ class ProgressSummaryTest {
     var watermark = new TaskProgress.StageWatermark("orders", 0, null, /* isAwaited= */ true);
     addTask(new TaskId(1, 0), List.of(source), watermark);
     var connector =
-        new ConnectorStatus("copier", "kafka-source", "orders", "events", state, true, 0, 0, null);
+        new ConnectorStatus(
+            "copier", "kafka-source", "orders", "events", state, true, 0, 0, 0, null);
 
     assertThat(summary.describeWaits(List.of(connector)))
         .singleElement()

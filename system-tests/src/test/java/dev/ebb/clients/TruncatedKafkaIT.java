@@ -23,12 +23,14 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
 
-/** A real broker loses the end of a log that a source has copied, and reuses the offsets. */
+/** A real broker loses records that a source has copied, and reuses their offsets. */
 @EnabledIfEnvironmentVariable(named = "EBB_CLIENTS", matches = ".+")
 class TruncatedKafkaIT {
   private final List<Program> sources = new ArrayList<>();
   private final List<String> expectedLines = new ArrayList<>();
+  private final long timestampMs = System.currentTimeMillis();
   @TempDir private Path directory;
   private EbbProcesses ebb;
   private KafkaBroker kafka;
@@ -100,6 +102,32 @@ class TruncatedKafkaIT {
     copyExpectedLines(" --allow-loss");
   }
 
+  @Test
+  void sourceContinuesOnACopyOfItsTopicAndRefusesAnother() throws Exception {
+    expectedLines.addAll(sendLines("kept", 5));
+    copyExpectedLines("");
+
+    createTopicAgain();
+    sendLines("kept", 5);
+    expectedLines.addAll(sendLines("later", 5));
+    copyExpectedLines("");
+
+    createTopicAgain();
+    expectedLines.addAll(sendLines("other", 10));
+    assertThat(startSource("").awaitExit(2).readErrors()).contains("--allow-duplicates");
+    copyExpectedLines(" --allow-duplicates");
+    assertThat(ebb.fetchStatus().required("sources").findValues("partitions"))
+        .map(JsonNode::asInt)
+        .containsExactly(1);
+  }
+
+  private void createTopicAgain() throws Exception {
+    try (var admin = Admin.create(Map.of("bootstrap.servers", kafka.address()))) {
+      admin.deleteTopics(List.of("in")).all().get();
+      admin.createTopics(List.of(new NewTopic("in", 1, (short) 1))).all().get();
+    }
+  }
+
   private void copyExpectedLines(String options) {
     try (var _ = startSource(options)) {
       waitUntilCopied();
@@ -144,7 +172,9 @@ class TruncatedKafkaIT {
             new StringSerializer())) {
       for (int key = 0; key < lineCount; key++) {
         lines.add("{\"key\":%d, \"text\":\"%s\"}".formatted(key, text));
-        producer.send(new ProducerRecord<>("in", lines.getLast())).get();
+        producer
+            .send(new ProducerRecord<String, String>("in", 0, timestampMs, null, lines.getLast()))
+            .get();
       }
     }
     return lines;

@@ -99,6 +99,12 @@ final class Metrics {
         connectors,
         labels,
         ConnectorStatus::copiedRecords);
+    text.add(
+        "connector_skipped_records_total",
+        "The records that a connector has skipped for --allow-loss or --skip.",
+        connectors,
+        labels,
+        ConnectorStatus::skippedRecords);
   }
 
   private static void addOutputs(PrometheusText text, Map<String, ClusterStatus.Output> outputs) {

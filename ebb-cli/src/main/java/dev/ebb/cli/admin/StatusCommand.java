@@ -94,10 +94,13 @@ public final class StatusCommand implements Callable<Integer> {
                     source.name(), source.topic(), source.state(), source.lagRecords()));
     for (ConnectorStatus connector : status.connectors()) {
       System.out.printf(
-          "connector   %s: %s%s%n",
+          "connector   %s: %s%s%s%n",
           connector.name(),
           connector.state(),
-          connector.hasLag() ? ", %,d records behind".formatted(connector.lagRecords()) : "");
+          connector.hasLag() ? ", %,d records behind".formatted(connector.lagRecords()) : "",
+          connector.skippedRecords() == 0
+              ? ""
+              : ", %,d records skipped".formatted(connector.skippedRecords()));
     }
     status
         .outputs()

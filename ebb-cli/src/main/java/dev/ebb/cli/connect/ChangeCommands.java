@@ -85,6 +85,13 @@ final class ChangeCommands {
         description = "A time, as 2026-03-31T06:00:00Z, or 'oldest'.")
     private String time = "";
 
+    @Option(
+        names = "--allow-duplicates",
+        description =
+            "Rewind although open windows then count records twice, and closed ones reject them as"
+                + " late.")
+    private boolean allowsDuplicates;
+
     @Mixin private Target target = new Target();
 
     @Override
@@ -106,7 +113,8 @@ final class ChangeCommands {
                 .formatted(time, Instant.now().truncatedTo(ChronoUnit.SECONDS)));
       }
       return target.applyChange(
-          new ConnectorChange.Rewind(new SecureRandom().nextLong(), timeMs), "starting");
+          new ConnectorChange.Rewind(new SecureRandom().nextLong(), timeMs, allowsDuplicates),
+          "starting");
     }
   }
 

@@ -38,6 +38,13 @@ final class KafkaSourceCommand implements Callable<Integer> {
               + " ebb-source:CLUSTER:TOPIC.")
   private @Nullable String groupId;
 
+  @Option(
+      names = "--allow-duplicates",
+      description =
+          "Start although the input has copied another Kafka topic of this name, whose records this"
+              + " one may repeat, as after a restore.")
+  private boolean allowsDuplicates;
+
   @Mixin private KafkaOptions kafka = new KafkaOptions();
   @Mixin private ConnectorOptions connector = new ConnectorOptions();
   @Mixin private UrlOption urlOption = new UrlOption();
@@ -52,7 +59,7 @@ final class KafkaSourceCommand implements Callable<Integer> {
     var options =
         new ConnectorDefinition.Options(
             connector.allowsLoss(),
-            /* allowsDuplicates= */ false,
+            allowsDuplicates,
             startTime == null ? null : toTimeMs(startTime),
             List.of());
     // An input may have sources in several Kafka clusters, whose topics have the same name.

@@ -12,7 +12,7 @@ import picocli.CommandLine.Mixin;
 /** {@code ebb connect list}. */
 @Command(name = "list", description = "Show the connectors, with their lag and errors.")
 final class ListConnectorsCommand implements Callable<Integer> {
-  private static final String ROW = "%-40s %-12s %-11s %-8s %12s%n";
+  private static final String ROW = "%-40s %-12s %-11s %-8s %12s %10s%n";
 
   @Mixin private UrlOption urlOption = new UrlOption();
 
@@ -20,7 +20,7 @@ final class ListConnectorsCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     try (AdminClient client = urlOption.createClient()) {
       List<ConnectorStatus> connectors = client.getStatus().connectors();
-      System.out.printf(ROW, "NAME", "TYPE", "STATE", "DETACHED", "LAG RECORDS");
+      System.out.printf(ROW, "NAME", "TYPE", "STATE", "DETACHED", "LAG RECORDS", "SKIPPED");
       for (ConnectorStatus connector : connectors) {
         System.out.printf(
             ROW,
@@ -28,7 +28,8 @@ final class ListConnectorsCommand implements Callable<Integer> {
             connector.type(),
             connector.state(),
             connector.isDetached() ? "yes" : "no",
-            connector.hasLag() ? "%,d".formatted(connector.lagRecords()) : "-");
+            connector.hasLag() ? "%,d".formatted(connector.lagRecords()) : "-",
+            "%,d".formatted(connector.skippedRecords()));
         if (connector.error() != null) {
           System.out.println("  " + connector.error());
         }

@@ -98,7 +98,8 @@ class ConnectorFollowerTest {
       String activeState = pollCount.get() == PREPARED_POLL_NUMBER ? preparedState : "retrying";
       String state = pollCount.get() > PREPARED_POLL_NUMBER ? "stopped" : activeState;
       var status =
-          new ConnectorStatus("sink", "http", "alerts", "pager", state, true, 1, 0, "status 404");
+          new ConnectorStatus(
+              "sink", "http", "alerts", "pager", state, true, 1, 0, 0, "status 404");
       var lease =
           new ConnectorStatus.Lease(
               "cluster",

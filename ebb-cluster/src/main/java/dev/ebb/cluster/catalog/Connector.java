@@ -31,7 +31,9 @@ public record Connector(
     /**
      * It was detached and running, and the copy of the metadata that it is from has no settings.
      */
-    INTERRUPTED
+    INTERRUPTED,
+    /** It is a source that is no longer listed. Its assignment tells what the input has copied. */
+    REMOVED
   }
 
   public String getName() {

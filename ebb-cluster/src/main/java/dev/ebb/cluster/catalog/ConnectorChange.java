@@ -1,6 +1,8 @@
 package dev.ebb.cluster.catalog;
 
 import dev.ebb.api.codec.Codec;
+import dev.ebb.api.compat.Revision;
+import dev.ebb.api.compat.Since;
 import dev.ebb.cluster.io.VersionedCodec;
 import java.util.List;
 
@@ -26,7 +28,8 @@ public sealed interface ConnectorChange {
   record Remove() implements ConnectorChange {}
 
   /** Moves a source to the first records from {@code timeMs} on, now or at its next start. */
-  record Rewind(long revision, long timeMs) implements ConnectorChange {}
+  record Rewind(long revision, long timeMs, @Since(Revision.V6) boolean allowsDuplicates)
+      implements ConnectorChange {}
 
   /** Restarts a sink with further {@link ConnectorDefinition.Options#skippedIds}. */
   record Skip(long revision, List<String> recordIds) implements ConnectorChange {}
@@ -34,7 +37,7 @@ public sealed interface ConnectorChange {
   /** Adds a connector of a backup. */
   record Restore(Connector connector) implements ConnectorChange {}
 
-  /** Ends the preparation of a source's {@code revision}, or adds partitions to it. */
+  /** Ends the preparation of a source's {@code revision}, or adds partitions or ids to it. */
   record PrepareSource(long revision, SourceAssignment assignment) implements ConnectorChange {
     /** Ends the reason of a rejection that lasts until another connector stops. */
     public static final String CONFLICT = "copies the same Kafka topic";

@@ -66,6 +66,14 @@ public record ConnectorDefinition(
     return type.equals(KAFKA_SOURCE);
   }
 
+  /** Returns whether both copy a Kafka topic of one name into one input topic. */
+  public boolean isSourceOfSameTopics(ConnectorDefinition other) {
+    return isSource()
+        && other.isSource()
+        && topic.equals(other.topic)
+        && target.equals(other.target);
+  }
+
   public ConnectorDefinition withOwner(@Nullable String newOwner) {
     return new ConnectorDefinition(
         name, type, topic, target, commandId, isDetached, newOwner, options, settings);

@@ -69,7 +69,7 @@ final class ConnectorTable {
     if (change instanceof ConnectorChange.Restore(Connector restored)) {
       return storeConnector(restored);
     }
-    if (connector == null) {
+    if (connector == null || connector.state() == State.REMOVED) {
       return new Outcome.Rejected("no connector is named '" + name + "'; see 'ebb connect list'");
     }
     String groupId = SinkGroups.getGroupId(clusterId, connector.definition());
@@ -94,9 +94,13 @@ final class ConnectorTable {
           "a cluster has at most %d connectors, with %d MiB of settings; see 'ebb connect remove'"
               .formatted(MAX_CONNECTOR_COUNT, MAX_TOTAL_BYTES >> 20));
     }
-    if (previous == null) {
+    if (previous == null || previous.state() == State.REMOVED) {
+      SourceAssignment assignment =
+          previous != null && previous.definition().isSourceOfSameTopics(definition)
+              ? previous.assignment()
+              : null;
       return storeConnector(
-          new Connector(definition, start.revision(), State.PREPARING, null, null, 0));
+          new Connector(definition, start.revision(), State.PREPARING, null, assignment, 0));
     }
     ConnectorDefinition replaced = previous.definition();
     if (!replaced.type().equals(definition.type())
@@ -121,6 +125,7 @@ final class ConnectorTable {
         Stream.concat(
                 Stream.of(added),
                 connectors.values().stream()
+                    .filter(other -> other.state() != State.REMOVED)
                     .map(Connector::definition)
                     .filter(other -> !other.name().equals(added.name())))
             .toList();
@@ -156,6 +161,9 @@ final class ConnectorTable {
     if (connector.isRunning()) {
       return new Outcome.Rejected(
           "the connector '" + connector.getName() + "' runs; stop it first");
+    }
+    if (connector.assignment() != null) {
+      return storeConnector(connector.markStopped(State.REMOVED));
     }
     connectors.remove(connector.getName());
     if (!connector.definition().isSource()) {
@@ -205,10 +213,9 @@ final class ConnectorTable {
     // Two copiers of one partition would interleave their sequence numbers.
     for (Connector other : connectors.values()) {
       if (other.state() == State.PREPARED
-          && other.definition().topic().equals(connector.definition().topic())
-          && other.definition().target().equals(connector.definition().target())
+          && other.definition().isSourceOfSameTopics(connector.definition())
           && other.assignment() != null
-          && other.assignment().topicId().equals(assignment.topicId())) {
+          && other.assignment().sourceId().equals(assignment.sourceId())) {
         return new Outcome.Rejected(
             "the connector '" + other.getName() + "' " + ConnectorChange.PrepareSource.CONFLICT);
       }
@@ -224,10 +231,14 @@ final class ConnectorTable {
                 previous.startPositions().stream(),
                 latest.startPositions().stream().skip(previous.getPartitionCount()))
             .toList();
-    return previous.topicId().equals(latest.topicId())
+    return previous.identity().mayBe(latest.identity())
         ? storeConnector(
             connector.markPrepared(
-                new SourceAssignment(previous.topicId(), previous.startTimeMs(), startPositions)))
+                new SourceAssignment(
+                    previous.sourceId(),
+                    previous.startTimeMs(),
+                    startPositions,
+                    previous.identity().addIdsOf(latest.identity()))))
         : OUTDATED;
   }
 

@@ -1,5 +1,7 @@
 package dev.ebb.cluster.control;
 
+import dev.ebb.api.compat.Revision;
+import dev.ebb.api.compat.Since;
 import java.util.Comparator;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -9,10 +11,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param lagRecords the records that its partitions have yet to copy
  * @param copiedRecords the records that it has copied since its previous report
+ * @param skippedRecords the offsets that it has passed since then with a loss
  * @param problem the most serious one, or null
  */
 public record ConnectorReport(
-    String name, long revision, long lagRecords, long copiedRecords, @Nullable Problem problem) {
+    String name,
+    long revision,
+    long lagRecords,
+    long copiedRecords,
+    @Since(Revision.V6) long skippedRecords,
+    @Nullable Problem problem) {
   /**
    * Why a connector, or one of its partitions, does not copy. {@code message} has no credential.
    */

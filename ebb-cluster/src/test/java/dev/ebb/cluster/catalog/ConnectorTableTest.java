@@ -2,6 +2,7 @@ package dev.ebb.cluster.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ebb.api.codec.RevisionCodec;
 import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.Outcome;
 import dev.ebb.cluster.catalog.Connector.State;
@@ -20,7 +21,7 @@ class ConnectorTableTest {
   private static final long NOW_MS = Duration.ofDays(50).toMillis();
   private static final String GROUP_ID = SinkGroups.getGroupId("cluster", "topic", "target");
   private static final SourceAssignment ASSIGNMENT =
-      new SourceAssignment("topic-id", 0, List.of(5L));
+      new SourceAssignment("source-id", 0, List.of(5L), new TopicIdentity("cluster", null));
 
   private final Catalog catalog = new Catalog(Catalog.Snapshot.EMPTY);
 
@@ -85,7 +86,7 @@ class ConnectorTableTest {
   void keepsTheRewindOfAStoppedSourceUntilItsNextPreparation() {
     startSource("source", 1);
     applyChange("source", new ConnectorChange.Stop());
-    applyChange("source", new ConnectorChange.Rewind(2, 1000));
+    applyChange("source", new ConnectorChange.Rewind(2, 1000, false));
     startSource("source", 3);
     assertThat(getConnector().rewindTimeMs()).isEqualTo(1000);
     assertThat(getConnector().rewindId()).isEqualTo(2);
@@ -94,10 +95,37 @@ class ConnectorTableTest {
     applyChange("source", new ConnectorChange.PrepareSource(3, ASSIGNMENT));
     applyChange(
         "source",
-        new ConnectorChange.PrepareSource(3, new SourceAssignment("topic-id", 0, List.of(9L, 7L))));
+        new ConnectorChange.PrepareSource(
+            3,
+            new SourceAssignment(
+                "source-id", 0, List.of(9L, 7L), new TopicIdentity("cluster", "topic-id"))));
 
     assertThat(getConnector().rewindTimeMs()).isNull();
     assertThat(getConnector().assignment().startPositions()).containsExactly(5L, 7L);
+    assertThat(getConnector().assignment().identity().topicId()).isEqualTo("topic-id");
+  }
+
+  @Test
+  void keepsTheAssignmentOfARemovedSourceForItsNextStart() {
+    startSource("source", 1);
+    applyChange("source", new ConnectorChange.PrepareSource(1, ASSIGNMENT));
+    applyChange("source", new ConnectorChange.Stop());
+    applyChange("source", new ConnectorChange.Rewind(2, 1000, false));
+    applyChange("source", new ConnectorChange.Remove());
+    assertThat(applyChange("source", new ConnectorChange.Stop())).isFalse();
+
+    startSource("source", 3);
+
+    assertThat(getConnector().assignment()).isEqualTo(ASSIGNMENT);
+    assertThat(getConnector().rewindTimeMs()).isNull();
+  }
+
+  @Test
+  void takesTheSourceIdOfAnEarlierReleaseForTheTopicId() {
+    var codec = new RevisionCodec<>(SourceAssignment.class, Revision.V5);
+
+    assertThat(codec.fromByteArray(codec.toByteArray(ASSIGNMENT)).identity())
+        .isEqualTo(new TopicIdentity(null, "source-id"));
   }
 
   @Test

@@ -12,7 +12,8 @@ import java.util.concurrent.CompletableFuture;
 /** One revision of a connector on one worker. Calls are on the worker's loop. */
 public interface ConnectorRuntime {
   /** The messages of {@code problems} may still have credentials. */
-  record Progress(long lagRecords, long copiedRecords, List<Problem> problems) {}
+  record Progress(
+      long lagRecords, long copiedRecords, long skippedRecords, List<Problem> problems) {}
 
   /** Returns whether the owner of partition 0 must call {@link #prepareConnector}. */
   boolean needsPreparation(Connector connector);

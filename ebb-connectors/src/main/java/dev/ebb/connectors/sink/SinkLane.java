@@ -70,6 +70,7 @@ final class SinkLane {
   private long callStartNanos;
   private long commitNanos;
   private long copiedRecords;
+  private long skippedRecords;
   private boolean isCalling;
   private boolean isCommitScheduled;
   private boolean isVerificationScheduled;
@@ -175,8 +176,10 @@ final class SinkLane {
         new ConnectorRuntime.Progress(
             assigned.values().stream().mapToLong(SinkPartition::measureLag).sum(),
             copiedRecords,
+            skippedRecords,
             problems);
     copiedRecords = 0;
+    skippedRecords = 0;
     return progress;
   }
 
@@ -368,7 +371,7 @@ final class SinkLane {
 
   private void finishWrite(Map<SinkPartition, SinkBatch> batches) {
     limit.recordDuration(Duration.ofNanos(loop.getNanoTime() - callStartNanos));
-    batches.forEach(SinkPartition::recordSuccess);
+    batches.forEach((partition, batch) -> skippedRecords += partition.recordSuccess(batch));
     copiedRecords += batches.values().stream().mapToInt(batch -> batch.messages().size()).sum();
     backoff.recordSuccess();
     problem = null;

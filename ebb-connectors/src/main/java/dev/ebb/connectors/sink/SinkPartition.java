@@ -65,6 +65,9 @@ final class SinkPartition {
   /** For one write. After a rejection it grows by steps, since further ones are likely. */
   private int maxRecordCount = Integer.MAX_VALUE;
 
+  /** The partition's first offset when {@link #records} were read. */
+  private long deletedEndOffset;
+
   private boolean skipsNextRecord;
   private boolean isRejected;
   private @Nullable Problem problem;
@@ -174,7 +177,18 @@ final class SinkPartition {
     return new SinkBatch(index, offset, recordsOffset + count, records.subList(0, count));
   }
 
-  void recordSuccess(SinkBatch batch) {
+  /** Returns the number of records that {@code batch} has passed with a loss. */
+  long recordSuccess(SinkBatch batch) {
+    long skippedCount = Math.max(0, deletedEndOffset - offset);
+    if (skippedCount > 0) {
+      LOG.warn(
+          "Connector '{}' skips the offsets {} to {} of partition {}, which retention has deleted",
+          services.getDefinition().name(),
+          offset,
+          deletedEndOffset - 1,
+          index);
+    }
+    skippedCount += skipsNextRecord ? 1 : 0;
     int count = (int) (batch.endOffset() - recordsOffset);
     records = count == records.size() ? List.of() : records.subList(count, records.size());
     offset = batch.endOffset();
@@ -186,6 +200,7 @@ final class SinkPartition {
       maxRecordCount = Math.max(maxRecordCount, WRITE_GROWTH_FACTOR * count);
     }
     clearFailure();
+    return skippedCount;
   }
 
   void recordAcceptedTrial() {
@@ -348,6 +363,7 @@ final class SinkPartition {
     } else {
       records = List.copyOf(fetched.messages());
       recordsOffset = fetched.baseOffset();
+      deletedEndOffset = fetched.startOffset();
       onReadable.run();
     }
   }

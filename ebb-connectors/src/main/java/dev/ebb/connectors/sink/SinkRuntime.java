@@ -131,12 +131,13 @@ public final class SinkRuntime implements ConnectorRuntime {
   @Override
   public Progress takeProgress() {
     if (lagMeter != null) {
-      return new Progress(lagMeter.measureLag(), 0, List.of());
+      return new Progress(lagMeter.measureLag(), 0, 0, List.of());
     }
     List<Progress> parts = lanes.values().stream().map(SinkLane::takeProgress).toList();
     return new Progress(
         parts.stream().mapToLong(Progress::lagRecords).sum(),
         parts.stream().mapToLong(Progress::copiedRecords).sum(),
+        parts.stream().mapToLong(Progress::skippedRecords).sum(),
         parts.stream().flatMap(part -> part.problems().stream()).toList());
   }
 

@@ -1,5 +1,6 @@
 package dev.ebb.connectors.source;
 
+import dev.ebb.cluster.catalog.TopicIdentity;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -23,9 +24,18 @@ interface Brokers extends AutoCloseable {
    * The topic as a broker has last described it. {@code leaders} lacks the partitions without one.
    */
   record Topic(
-      Errors error, Uuid id, int partitionCount, Map<Integer, Leader> leaders, List<Node> nodes) {
+      Errors error,
+      @Nullable String clusterId,
+      Uuid id,
+      int partitionCount,
+      Map<Integer, Leader> leaders,
+      List<Node> nodes) {
     static final Topic UNKNOWN =
-        new Topic(Errors.BROKER_NOT_AVAILABLE, Uuid.ZERO_UUID, 0, Map.of(), List.of());
+        new Topic(Errors.BROKER_NOT_AVAILABLE, null, Uuid.ZERO_UUID, 0, Map.of(), List.of());
+
+    TopicIdentity getIdentity() {
+      return new TopicIdentity(clusterId, id.toString());
+    }
   }
 
   record Leader(Node node, Optional<Integer> epoch) {}

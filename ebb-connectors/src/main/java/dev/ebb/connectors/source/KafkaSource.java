@@ -13,6 +13,7 @@ import dev.ebb.connectors.common.ConnectorException;
 import dev.ebb.connectors.common.ConnectorRuntime;
 import dev.ebb.connectors.kafka.KafkaClients;
 import dev.ebb.gateway.rpc.SourceWriter;
+import dev.ebb.gateway.rpc.TopicClient;
 import dev.ebb.worker.topic.TopicService.TopicDescriptor;
 import java.io.IOException;
 import java.util.List;
@@ -58,6 +59,7 @@ public final class KafkaSource implements ConnectorRuntime {
   private TopicDescriptor topic;
   private long commitTimeMs;
   private long copiedRecords;
+  private long skippedRecords;
   private boolean isTickAwaited;
   private boolean hasOfferedInput;
 
@@ -78,6 +80,8 @@ public final class KafkaSource implements ConnectorRuntime {
       ConnectorEnvironment environment,
       ConnectorDefinition definition,
       Map<String, String> properties) {
+    String defaultGroupId =
+        "ebb-source:" + environment.control().getClusterId() + ":" + definition.topic();
     var services =
         new SourceServices(
             environment.loop(),
@@ -85,15 +89,23 @@ public final class KafkaSource implements ConnectorRuntime {
             environment.topics()::produce,
             environment.pendingBatches(),
             NetworkBrokers.connect(definition.target(), properties),
-            properties.getOrDefault(
-                "group.id",
-                "ebb-source:" + environment.control().getClusterId() + ":" + definition.topic()));
+            properties.getOrDefault("group.id", defaultGroupId));
     return new KafkaSource(
         services,
         definition,
         connector -> {
+          TopicClient client = environment.topicClient();
+          List<Connector> running =
+              KafkaClients.awaitResult(
+                  CompletableFuture.supplyAsync(
+                      environment.control()::getConnectors, environment.loop()),
+                  "cannot list the connectors");
           try (Admin admin = Admin.create(KafkaClients.createConfig(properties))) {
-            return new SourcePreparation(connector, admin, environment.topicClient())
+            return new SourcePreparation(
+                    connector,
+                    new AdminTopic(admin, properties, definition.target(), defaultGroupId),
+                    new InputTopicStore(client, definition, running),
+                    client.getWallTimeMs())
                 .prepareAssignment();
           }
         });
@@ -102,9 +114,7 @@ public final class KafkaSource implements ConnectorRuntime {
   @Override
   public boolean needsPreparation(Connector connector) {
     return connector.state() == Connector.State.PREPARING
-        || (assignment != null
-            && isSameTopic(assignment)
-            && brokers.getTopic().partitionCount() > assignment.getPartitionCount());
+        || (assignment != null && isSameTopic(assignment) && isOutdated(assignment));
   }
 
   @Override
@@ -158,10 +168,14 @@ public final class KafkaSource implements ConnectorRuntime {
             + copiers.stream()
                 .mapToLong(copier -> copier.getFeed().takeAcknowledgedRecords())
                 .sum();
+    long skippedCount =
+        skippedRecords + copiers.stream().mapToLong(PartitionCopier::takeSkippedRecords).sum();
     copiedRecords = 0;
+    skippedRecords = 0;
     return new Progress(
         copiers.stream().mapToLong(PartitionCopier::getLagRecords).sum(),
         copiedCount,
+        skippedCount,
         Stream.concat(
                 findTopicProblem().stream(),
                 copiers.stream().flatMap(copier -> Stream.ofNullable(copier.getProblem())))
@@ -179,7 +193,7 @@ public final class KafkaSource implements ConnectorRuntime {
     var kafkaPartition = new TopicPartition(definition.target(), partition);
     long producerId =
         SourceWriter.computeProducerId(
-            SourcePreparation.getSourceName(current.topicId(), kafkaPartition));
+            SourceStore.getSourceName(current.sourceId(), kafkaPartition));
     TopicDescriptor input = topic;
     var feed =
         new TaskFeed(
@@ -202,6 +216,7 @@ public final class KafkaSource implements ConnectorRuntime {
   private void stopCopier(int partition) {
     PartitionCopier copier = Objects.requireNonNull(entriesByPartition.remove(partition)).copier;
     copiedRecords += copier.getFeed().takeAcknowledgedRecords();
+    skippedRecords += copier.takeSkippedRecords();
     copier.close();
   }
 
@@ -266,7 +281,14 @@ public final class KafkaSource implements ConnectorRuntime {
 
   private boolean isSameTopic(SourceAssignment current) {
     Brokers.Topic described = brokers.getTopic();
-    return described.error() == Errors.NONE && described.id().toString().equals(current.topicId());
+    return described.error() == Errors.NONE && current.identity().mayBe(described.getIdentity());
+  }
+
+  /** Returns whether the topic has partitions or ids that {@code current} lacks. */
+  private boolean isOutdated(SourceAssignment current) {
+    Brokers.Topic described = brokers.getTopic();
+    return described.partitionCount() > current.getPartitionCount()
+        || !current.identity().addIdsOf(described.getIdentity()).equals(current.identity());
   }
 
   private Optional<Problem> findTopicProblem() {
@@ -285,7 +307,11 @@ public final class KafkaSource implements ConnectorRuntime {
     }
     return Optional.of(
         error == Errors.NONE
-            ? new Problem(Severity.FAILED, subject + " was deleted and created again")
+            ? new Problem(
+                Severity.FAILED,
+                subject
+                    + " has another id, as after a restore, or if it was deleted and created again;"
+                    + " repeat the source's command")
             : new Problem(
                 Severity.RETRYING, "cannot describe " + subject + ": " + error.message()));
   }

@@ -215,6 +215,7 @@ final class NetworkBrokers implements Brokers {
         topic =
             new Topic(
                 described.error(),
+                response.clusterId(),
                 described.topicId(),
                 described.partitionMetadata().size(),
                 leaders,

@@ -90,6 +90,10 @@ final class PartitionCopier {
     return Math.max(0, latestEnd.offset - Math.max(0, feed.getAcknowledgedOffset()));
   }
 
+  long takeSkippedRecords() {
+    return reader == null ? 0 : reader.takeSkippedRecords();
+  }
+
   /** Returns whether a new copier must take over, and ask the task for its position. */
   boolean needsRestart() {
     return feed.hasEnded();

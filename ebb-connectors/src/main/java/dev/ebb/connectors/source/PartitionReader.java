@@ -10,7 +10,7 @@ import dev.ebb.gateway.Limits;
 import dev.ebb.gateway.batch.BatchEncoder;
 import dev.ebb.gateway.batch.DecodedBatch;
 import dev.ebb.gateway.batch.KafkaBatchDecoder;
-import dev.ebb.worker.topic.RecordFingerprint;
+import dev.ebb.gateway.rpc.SourceWriter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.utils.Utils;
@@ -52,6 +53,7 @@ final class PartitionReader {
   private long fetchOffset;
   private int fetchedEpoch;
   private boolean isVerified;
+  private long skippedRecords;
 
   PartitionReader(
       TopicPartition partition,
@@ -85,6 +87,13 @@ final class PartitionReader {
     return Math.min(position.offset(), fetchOffset);
   }
 
+  /** Returns the number of offsets that it has passed with a loss since the previous call. */
+  long takeSkippedRecords() {
+    long count = skippedRecords;
+    skippedRecords = 0;
+    return count;
+  }
+
   boolean hasBatches() {
     return !batches.isEmpty();
   }
@@ -106,6 +115,10 @@ final class PartitionReader {
   void seekToStart(SourcePosition start) {
     CopiedRecord last = position.lastRecord();
     boolean isMovingBack = start.offset() < position.offset();
+    if (position.offset() != SourceWriter.NO_OFFSET
+        && start.truncationCount() > position.truncationCount()) {
+      reportSkip(position.offset(), start.offset(), "a rewind has passed them");
+    }
     position = start;
     seekToLastRecord();
     if (last != null && isMovingBack) {
@@ -142,11 +155,14 @@ final class PartitionReader {
       return;
     }
     // Records that were deleted before the start time cannot have reached it.
-    boolean maySkip = allowsLoss || (position.isAwaitingStart() && startTimeMs > nowMs);
-    if (position.offset() < startOffset && !maySkip) {
-      throw ConnectorException.createFailure(
-          "the records at %s=%d were deleted before they were copied; --allow-loss skips them"
-              .formatted(partition, position.offset()));
+    boolean isBeforeStart = position.isAwaitingStart() && startTimeMs > nowMs;
+    if (position.offset() < startOffset && !isBeforeStart) {
+      if (!allowsLoss) {
+        throw ConnectorException.createFailure(
+            "the records at %s=%d were deleted before they were copied; --allow-loss skips them"
+                .formatted(partition, position.offset()));
+      }
+      reportSkip(position.offset(), startOffset, "they were deleted before they were copied");
     }
     position = position.advanceTo(startOffset);
     seekWithoutEpoch();
@@ -199,7 +215,7 @@ final class PartitionReader {
     chunk.addBatch(decoded, header.maxTimestamp());
     position =
         position.advancePast(
-            identifyRecord(
+            CopiedRecord.of(
                 header.lastOffset(), header.partitionLeaderEpoch(), decoded.messages().getLast()));
     return true;
   }
@@ -213,7 +229,7 @@ final class PartitionReader {
           && records.hasNext()) {
         Record record = records.next();
         Message message = toMessage(record);
-        CopiedRecord copied = identifyRecord(record.offset(), leaderEpoch, message);
+        CopiedRecord copied = CopiedRecord.of(record.offset(), leaderEpoch, message);
         if (isNew(copied, message) && checkSize(copied, message)) {
           messages.add(message);
           sizeBytes += BatchEncoder.estimateSize(message);
@@ -252,7 +268,7 @@ final class PartitionReader {
     long clampedMs = Math.max(message.timestampMs(), Message.NO_TIMESTAMP);
     var clamped = new Message(message.key(), message.value(), message.headers(), clampedMs);
     return position.conflictsWith(record)
-        && position.conflictsWith(identifyRecord(record.offset(), record.leaderEpoch(), clamped));
+        && position.conflictsWith(CopiedRecord.of(record.offset(), record.leaderEpoch(), clamped));
   }
 
   private boolean checkSize(CopiedRecord record, Message message) {
@@ -265,9 +281,17 @@ final class PartitionReader {
     if (!allowsLoss) {
       throw ConnectorException.createFailure(description + "; --allow-loss skips it");
     }
-    LOG.warn("Skipping a record: {}", description);
+    reportSkip(record.offset(), record.offset() + 1, description);
     position = position.advancePast(record);
     return false;
+  }
+
+  private void reportSkip(long startOffset, long endOffset, String reason) {
+    if (startOffset < endOffset) {
+      LOG.warn(
+          "Skipping the offsets {} to {} of {}: {}", startOffset, endOffset - 1, partition, reason);
+      skippedRecords += endOffset - startOffset;
+    }
   }
 
   private void finishBatch() {
@@ -304,21 +328,23 @@ final class PartitionReader {
     }
   }
 
-  private static CopiedRecord identifyRecord(long offset, int leaderEpoch, Message message) {
-    int checksum = RecordFingerprint.of(message).checksum() ^ Long.hashCode(message.timestampMs());
-    return new CopiedRecord(offset, leaderEpoch, checksum & Integer.MAX_VALUE);
+  private static Message toMessage(Record record) {
+    return toMessage(
+        Utils.toNullableArray(record.key()),
+        Utils.toNullableArray(record.value()),
+        record.headers(),
+        record.timestamp());
   }
 
-  private static Message toMessage(Record record) {
-    List<Message.Header> headers =
-        Arrays.stream(record.headers())
-            .map(header -> new Message.Header(header.key(), wrapBytes(header.value())))
-            .toList();
+  static Message toMessage(
+      byte @Nullable [] key, byte @Nullable [] value, Header[] headers, long timestampMs) {
     return new Message(
-        wrapBytes(Utils.toNullableArray(record.key())),
-        wrapBytes(Utils.toNullableArray(record.value())),
-        headers,
-        record.timestamp());
+        wrapBytes(key),
+        wrapBytes(value),
+        Arrays.stream(headers)
+            .map(header -> new Message.Header(header.key(), wrapBytes(header.value())))
+            .toList(),
+        timestampMs);
   }
 
   private static @Nullable Bytes wrapBytes(byte @Nullable [] bytes) {

@@ -1,7 +1,9 @@
 package dev.ebb.connectors.source;
 
+import dev.ebb.api.Message;
 import dev.ebb.cluster.catalog.SourceAssignment;
 import dev.ebb.gateway.rpc.SourceWriter;
+import dev.ebb.worker.topic.RecordFingerprint;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +26,13 @@ record SourcePosition(
   private static final SourceWriter.RecordTag AWAITING_START_TAG = new SourceWriter.RecordTag(0, 0);
 
   /** Identifies a record. Its {@code checksum} is not negative. */
-  record CopiedRecord(long offset, int leaderEpoch, int checksum) {}
+  record CopiedRecord(long offset, int leaderEpoch, int checksum) {
+    static CopiedRecord of(long offset, int leaderEpoch, Message message) {
+      int checksum =
+          RecordFingerprint.of(message).checksum() ^ Long.hashCode(message.timestampMs());
+      return new CopiedRecord(offset, leaderEpoch, checksum & Integer.MAX_VALUE);
+    }
+  }
 
   static SourcePosition decode(SourceWriter.Position stored) {
     long offset = stored.offset() % OFFSET_RANGE;

@@ -1,199 +1,124 @@
 package dev.ebb.connectors.source;
 
-import dev.ebb.api.codec.Bytes;
 import dev.ebb.cluster.catalog.Connector;
-import dev.ebb.cluster.catalog.ConnectorDefinition;
 import dev.ebb.cluster.catalog.SourceAssignment;
-import dev.ebb.connectors.kafka.KafkaClients;
-import dev.ebb.gateway.rpc.RpcException;
-import dev.ebb.gateway.rpc.RpcMessage;
+import dev.ebb.cluster.catalog.TopicIdentity;
+import dev.ebb.connectors.source.SourceResolver.Resolution;
+import dev.ebb.connectors.source.SourceStore.Mark;
 import dev.ebb.gateway.rpc.SourceWriter;
-import dev.ebb.gateway.rpc.TopicClient;
-import dev.ebb.runtime.eventtime.SourceReport;
-import dev.ebb.worker.topic.SourceBatch;
-import dev.ebb.worker.topic.SourcePayload;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.function.Supplier;
-import java.util.stream.Collectors;
-import java.util.stream.Gatherers;
-import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.ListOffsetsOptions;
-import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
-import org.apache.kafka.clients.admin.OffsetSpec;
-import org.apache.kafka.clients.admin.TopicDescription;
-import org.apache.kafka.common.IsolationLevel;
-import org.apache.kafka.common.TopicPartition;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /** Decides where each Kafka partition starts, and makes it known to its task. Calls block. */
-final class SourcePreparation {
-  private static final int MAX_CONCURRENT_CALLS = 500;
-  private static final int MAX_ATTEMPT_COUNT = 60;
-
-  private final Connector connector;
-  private final ConnectorDefinition definition;
-  private final Admin admin;
-  private final TopicClient client;
-  private final RpcMessage.Topic inputTopic;
-  private final String topicId;
-  private final List<TopicPartition> partitions;
-
-  SourcePreparation(Connector connector, Admin admin, TopicClient client)
-      throws IOException, InterruptedException {
-    this.connector = connector;
-    this.admin = admin;
-    this.client = client;
-    definition = connector.definition();
-    TopicDescription description = KafkaClients.describeTopic(admin, definition.target());
-    topicId = description.topicId().toString();
-    partitions =
-        description.partitions().stream()
-            .map(each -> new TopicPartition(description.name(), each.partition()))
-            .toList();
-    inputTopic = client.getTopic(definition.topic());
-  }
-
-  static String getSourceName(String topicId, TopicPartition partition) {
-    return topicId + "/" + partition;
-  }
-
+record SourcePreparation(Connector connector, UpstreamTopic topic, SourceStore store, long nowMs) {
   SourceAssignment prepareAssignment() throws IOException, InterruptedException {
-    SourceAssignment previous = connector.assignment();
-    if (previous != null && connector.state() == Connector.State.PREPARED) {
-      // The copiers of the other partitions are running, and one of their tasks may be blocked.
-      List<TopicPartition> added = partitions.stream().skip(previous.getPartitionCount()).toList();
-      registerPartitions(added);
-      return planStart()
-          .extendAssignment(previous, Collections.nCopies(partitions.size(), SourcePosition.NONE));
+    SourceAssignment current = connector.assignment();
+    if (current != null && connector.state() == Connector.State.PREPARED) {
+      return extendAssignment(current);
     }
-    List<SourcePosition> positions =
-        partitions.stream()
-            .gather(
-                Gatherers.mapConcurrent(
-                    MAX_CONCURRENT_CALLS, each -> readPosition(createWriter(each))))
-            .toList();
-    var startTime = new SourceWriter(client, inputTopic, topicId + ":start-time", 0);
-    long storedMs = callWithRetries(startTime::readStoredPosition).offset();
+    Resolution source = new SourceResolver(connector, topic, store).resolveSource();
+    String sourceId = source.sourceId();
+    List<SourcePosition> positions = store.readPositions(sourceId, topic.getPartitionCount());
+    var startTime = new Mark(sourceId + ":start-time", 0);
+    long storedMs = readMark(startTime);
     long startTimeMs =
-        StartPlanner.chooseStartTime(storedMs, definition.options().startTimeMs(), positions);
+        StartPlanner.chooseStartTime(
+            storedMs, connector.definition().options().startTimeMs(), positions);
     if (startTimeMs != storedMs && startTimeMs != SourceWriter.NO_OFFSET) {
-      runWithRetries(() -> startTime.storeOffset(startTimeMs));
+      store.storeMarks(List.of(startTime), startTimeMs);
     }
-    registerPartitions(partitions);
-    StartPlanner planner = planStart();
+    store.registerPartitions(sourceId, 0, topic.getPartitionCount());
+    source
+        .replaced()
+        .forEach(each -> store.retirePartitions(each.sourceId(), each.partitionCount()));
+    StartPlanner planner = createPlanner(sourceId, source.identity());
+    SourceAssignment previous = source.previous();
     Long rewindTimeMs = connector.rewindTimeMs();
-    SourceAssignment resumed =
-        previous != null && previous.topicId().equals(topicId) ? previous : null;
     if (rewindTimeMs != null) {
       return prepareRewind(
+          planner,
           rewindTimeMs,
           StartPlanner.applyStarts(
-              positions, resumed == null ? List.of() : resumed.startPositions()));
+              positions, previous == null ? List.of() : previous.startPositions()));
     }
-    return resumed != null && startTimeMs == storedMs
-        ? planner.extendAssignment(resumed, positions)
-        : planner.createAssignment(Math.max(0, startTimeMs), positions);
+    return previous != null && startTimeMs == storedMs
+        ? planner.extendAssignment(previous, positions)
+        : planner.createAssignment(Math.max(0, startTimeMs), positions, source.groupOffsets());
   }
 
-  private SourceAssignment prepareRewind(long timeMs, List<SourcePosition> positions)
+  /** The copiers of the other partitions are running, and one of their tasks may be blocked. */
+  private SourceAssignment extendAssignment(SourceAssignment current)
       throws IOException, InterruptedException {
-    var writer = new SourceWriter(client, inputTopic, topicId + ":rewind", 0);
-    SourcePosition storedMark = readPosition(writer);
-    SourcePosition mark = StartPlanner.markRewind(connector.rewindId(), storedMark, positions);
-    if (!mark.equals(storedMark)) {
-      runWithRetries(() -> writer.storeOffset(mark.encodeOffset()));
+    if (!current.identity().mayBe(topic.getIdentity())) {
+      throw new IOException("the Kafka topic has changed its id during the preparation");
     }
-    return planStart().createRewind(timeMs, mark.truncationCount(), positions);
-  }
-
-  private static SourcePosition readPosition(SourceWriter writer) {
-    return SourcePosition.decode(callWithRetries(writer::readStoredPosition));
-  }
-
-  private static void runWithRetries(Runnable command) {
-    var _ =
-        callWithRetries(
-            () -> {
-              command.run();
-              return true;
-            });
+    int partitionCount = topic.getPartitionCount();
+    store.registerPartitions(current.sourceId(), current.getPartitionCount(), partitionCount);
+    return createPlanner(current.sourceId(), topic.getIdentity())
+        .extendAssignment(current, Collections.nCopies(partitionCount, SourcePosition.NONE));
   }
 
   /**
-   * Repeats a call that backpressure has refused, since saturated tasks rarely admit all calls of
-   * one preparation at their first attempts. A refused call has already waited.
+   * Recovered metadata can have a rewind that has begun or ended, so the tasks store its effect. A
+   * partition that it has moved has its truncation count, and one that has stayed gets a mark with
+   * that count.
    */
-  static <T> T callWithRetries(Supplier<T> call) {
-    for (int attemptCount = 1; ; attemptCount++) {
-      try {
-        return call.get();
-      } catch (RpcException e) {
-        if (e.getKind() != RpcException.Kind.OVERLOADED || attemptCount == MAX_ATTEMPT_COUNT) {
-          throw e;
-        }
-      }
-    }
-  }
-
-  private StartPlanner planStart() {
-    return new StartPlanner(
-        topicId, definition.options().allowsLoss(), client.getWallTimeMs(), this::listOffsets);
-  }
-
-  /**
-   * A task awaits each source that it has had a report of, also one that an operator had retired.
-   */
-  private void registerPartitions(List<TopicPartition> registered) {
-    Map<Integer, List<SourcePayload>> reportsByPartition =
-        registered.stream()
-            .collect(
-                Collectors.groupingBy(
-                    each -> each.partition() % inputTopic.partitions().size(),
-                    Collectors.mapping(this::createRegistration, Collectors.toList())));
-    var _ =
-        reportsByPartition.entrySet().stream()
-            .gather(
-                Gatherers.mapConcurrent(
-                    MAX_CONCURRENT_CALLS,
-                    reports -> {
-                      runWithRetries(
-                          () ->
-                              SourceWriter.appendCommands(
-                                  client, inputTopic, reports.getKey(), reports.getValue()));
-                      return reports;
-                    }))
+  private SourceAssignment prepareRewind(
+      StartPlanner planner, long timeMs, List<SourcePosition> positions)
+      throws IOException, InterruptedException {
+    String sourceId = planner.sourceId();
+    int truncationCount = allocateTruncationCount(sourceId, positions);
+    List<Mark> stayMarks =
+        IntStream.range(0, positions.size())
+            .mapToObj(index -> new Mark(sourceId + ":stayed:" + index, index))
             .toList();
+    List<Long> stayCounts = store.readMarks(stayMarks);
+    IntPredicate isDone =
+        index ->
+            Math.max(stayCounts.get(index), positions.get(index).truncationCount())
+                >= truncationCount;
+    SourceAssignment rewound = planner.createRewind(timeMs, truncationCount, positions, isDone);
+    store.storeMarks(
+        stayMarks.stream()
+            .filter(mark -> !isDone.test(mark.partition()))
+            .filter(
+                mark ->
+                    SourcePosition.decodeStart(
+                                rewound.startPositions().get(mark.partition()), false)
+                            .truncationCount()
+                        < truncationCount)
+            .toList(),
+        truncationCount);
+    return rewound;
   }
 
-  private SourcePayload createRegistration(TopicPartition partition) {
-    long producerId = SourceWriter.computeProducerId(getSourceName(topicId, partition));
-    return new SourceBatch(
-        new SourceReport(
-            producerId, partition.topic(), partition.partition(), 0, 0, 0, /* isRetired= */ false),
-        Bytes.EMPTY);
+  /**
+   * Returns the count that orders the rewind after {@code positions}, which is the same each time.
+   */
+  private int allocateTruncationCount(String sourceId, List<SourcePosition> positions) {
+    var own = new Mark(sourceId + ":rewind:" + connector.rewindId(), 0);
+    long storedCount = connector.rewindId() == 0 ? SourceWriter.NO_OFFSET : readMark(own);
+    if (storedCount != SourceWriter.NO_OFFSET) {
+      return (int) storedCount;
+    }
+    var latest = new Mark(sourceId + ":rewind", 0);
+    SourcePosition mark =
+        StartPlanner.markRewind(
+            connector.rewindId(), SourcePosition.decodeStart(readMark(latest), false), positions);
+    store.storeMarks(List.of(latest), mark.encodeOffset());
+    store.storeMarks(List.of(own), mark.truncationCount());
+    return mark.truncationCount();
   }
 
-  private SourceWriter createWriter(TopicPartition partition) {
-    return new SourceWriter(
-        client, inputTopic, getSourceName(topicId, partition), partition.partition());
+  private long readMark(Mark mark) {
+    return store.readMarks(List.of(mark)).getFirst();
   }
 
-  private List<Long> listOffsets(long timestamp) throws IOException, InterruptedException {
-    OffsetSpec spec = OffsetSpec.forTimestamp(timestamp);
-    Map<TopicPartition, ListOffsetsResultInfo> results =
-        KafkaClients.awaitResult(
-            admin
-                .listOffsets(
-                    partitions.stream()
-                        .collect(Collectors.toMap(partition -> partition, _ -> spec)),
-                    new ListOffsetsOptions(IsolationLevel.READ_COMMITTED))
-                .all(),
-            "cannot list Kafka's offsets");
-    return partitions.stream()
-        .map(each -> Objects.requireNonNull(results.get(each)).offset())
-        .toList();
+  private StartPlanner createPlanner(String sourceId, TopicIdentity identity) {
+    return new StartPlanner(
+        sourceId, identity, connector.definition().options().allowsLoss(), nowMs, topic);
   }
 }

@@ -1,12 +1,14 @@
 package dev.ebb.connectors.source;
 
 import dev.ebb.cluster.catalog.SourceAssignment;
+import dev.ebb.cluster.catalog.TopicIdentity;
 import dev.ebb.connectors.common.ConnectorException;
 import dev.ebb.gateway.rpc.SourceWriter;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
@@ -16,9 +18,10 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Finds the offsets at which a source starts. A copier fails at an offset that retention has
- * deleted, so only a first run takes the oldest record for the first one.
+ * deleted, or reports it as skipped, so only a first run takes the oldest record for the first one.
  */
-record StartPlanner(String topicId, boolean allowsLoss, long nowMs, OffsetLister kafka) {
+record StartPlanner(
+    String sourceId, TopicIdentity identity, boolean allowsLoss, long nowMs, OffsetLister kafka) {
   private static final Logger LOG = LoggerFactory.getLogger(StartPlanner.class);
 
   /**
@@ -61,8 +64,14 @@ record StartPlanner(String topicId, boolean allowsLoss, long nowMs, OffsetLister
     return requestedMs;
   }
 
-  /** Partitions after the last one with a position were added since the first run. */
-  SourceAssignment createAssignment(long startTimeMs, List<SourcePosition> positions)
+  /**
+   * Partitions after the last one with a position were added since the first run.
+   *
+   * @param copiedOffsets by partition, the offset before which another source has copied the
+   *     records
+   */
+  SourceAssignment createAssignment(
+      long startTimeMs, List<SourcePosition> positions, Map<Integer, Long> copiedOffsets)
       throws IOException, InterruptedException {
     int firstAddedIndex =
         IntStream.range(0, positions.size())
@@ -75,7 +84,12 @@ record StartPlanner(String topicId, boolean allowsLoss, long nowMs, OffsetLister
             startTimeMs,
             index ->
                 index < firstAddedIndex && positions.get(index).offset() == SourceWriter.NO_OFFSET);
-    return new SourceAssignment(topicId, startTimeMs, selectUnstarted(offsets, positions, 0));
+    // A copied offset that retention has passed makes the copier fail.
+    copiedOffsets.forEach(
+        (index, offset) ->
+            offsets.set(index, startTimeMs == 0 ? offset : Math.max(offset, offsets.get(index))));
+    return new SourceAssignment(
+        sourceId, startTimeMs, selectUnstarted(offsets, positions, 0), identity);
   }
 
   /**
@@ -97,7 +111,7 @@ record StartPlanner(String topicId, boolean allowsLoss, long nowMs, OffsetLister
       startPositions.addAll(
           selectUnstarted(findOffsets(startTimeMs, _ -> false), positions, startPositions.size()));
     }
-    return new SourceAssignment(topicId, startTimeMs, startPositions);
+    return new SourceAssignment(sourceId, startTimeMs, startPositions, identity);
   }
 
   /**
@@ -138,10 +152,11 @@ record StartPlanner(String topicId, boolean allowsLoss, long nowMs, OffsetLister
   }
 
   /**
-   * Moves the partitions that lack {@code truncationCount}. One that has not reached {@code timeMs}
+   * Moves the partitions for which the rewind is not done. One that has not reached {@code timeMs}
    * stays, unless loss is allowed. It keeps its count, since its copier may have advanced since.
    */
-  SourceAssignment createRewind(long timeMs, int truncationCount, List<SourcePosition> positions)
+  SourceAssignment createRewind(
+      long timeMs, int truncationCount, List<SourcePosition> positions, IntPredicate isDone)
       throws IOException, InterruptedException {
     List<Long> oldestOffsets = findOffsets(0, _ -> true);
     List<Long> offsets = findOffsets(timeMs, _ -> true);
@@ -152,15 +167,14 @@ record StartPlanner(String topicId, boolean allowsLoss, long nowMs, OffsetLister
           current.offset() == SourceWriter.NO_OFFSET ? oldestOffsets.get(index) : current.offset();
       long offset = offsets.get(index);
       boolean isMoved =
-          current.truncationCount() < truncationCount
-              && (offset < reachedOffset || (offset > reachedOffset && allowsLoss));
+          !isDone.test(index) && (offset < reachedOffset || (offset > reachedOffset && allowsLoss));
       SourcePosition start =
           isMoved
               ? new SourcePosition(offset, truncationCount, null, false)
               : current.advanceTo(reachedOffset);
       startPositions.add(start.encodeOffset());
     }
-    return new SourceAssignment(topicId, 0, startPositions);
+    return new SourceAssignment(sourceId, 0, startPositions, identity);
   }
 
   private static List<Long> selectUnstarted(
@@ -181,7 +195,7 @@ record StartPlanner(String topicId, boolean allowsLoss, long nowMs, OffsetLister
       long offset = firsts.get(index) < 0 ? ends.get(index) : firsts.get(index);
       // Unless an earlier record remains, the deleted ones may have reached the start time.
       boolean mayHaveLostRecords = timeMs <= nowMs && offset <= starts.get(index);
-      offsets.add(mayHaveLostRecords && !allowsLoss && !maySkipDeleted.test(index) ? 0 : offset);
+      offsets.add(mayHaveLostRecords && !maySkipDeleted.test(index) ? 0 : offset);
     }
     return offsets;
   }

@@ -73,6 +73,7 @@ class SinkLaneTest {
       return new ConnectorRuntime.Progress(
           parts.stream().mapToLong(ConnectorRuntime.Progress::lagRecords).sum(),
           0,
+          parts.stream().mapToLong(ConnectorRuntime.Progress::skippedRecords).sum(),
           parts.stream().flatMap(part -> part.problems().stream()).toList());
     }
 
@@ -119,7 +120,7 @@ class SinkLaneTest {
     target.rollBack(1 + seed);
     simulation.runFor(SETTLING_TIME);
 
-    assertThat(owner.takeProgress()).isEqualTo(new ConnectorRuntime.Progress(0, 0, List.of()));
+    assertThat(owner.takeProgress()).isEqualTo(new ConnectorRuntime.Progress(0, 0, 0, List.of()));
     verifyTargetIsComplete();
   }
 
@@ -301,10 +302,12 @@ class SinkLaneTest {
     target.rejectedValues.add("0:2");
     startSink(kind, false, List.of("0:2", "0:3"));
     outputs.appendRecords(0, 5);
-    startWorker().assignPartitions(ALL_PARTITIONS);
+    Worker worker = startWorker();
+    worker.assignPartitions(ALL_PARTITIONS);
     simulation.runFor(SETTLING_TIME);
 
     assertThat(target.values).containsExactly("0:0", "0:1", "0:3", "0:4");
+    assertThat(worker.takeProgress().skippedRecords()).isOne();
   }
 
   @ParameterizedTest
@@ -362,7 +365,7 @@ class SinkLaneTest {
     }
     simulation.runFor(Duration.ofMinutes(2));
 
-    assertThat(worker.takeProgress()).isEqualTo(new ConnectorRuntime.Progress(0, 0, List.of()));
+    assertThat(worker.takeProgress()).isEqualTo(new ConnectorRuntime.Progress(0, 0, 0, List.of()));
     for (int partition : ALL_PARTITIONS) {
       var values = new ArrayList<>(target.listValues(partition));
       // An endpoint that recovers during the trials gets one record twice, first too early.
@@ -395,7 +398,7 @@ class SinkLaneTest {
     simulation.runFor(Duration.ofSeconds(1));
 
     assertThat(target.values).containsExactly("0:1", "0:4", "0:5");
-    assertThat(worker.takeProgress()).isEqualTo(new ConnectorRuntime.Progress(0, 0, List.of()));
+    assertThat(worker.takeProgress()).isEqualTo(new ConnectorRuntime.Progress(0, 0, 2, List.of()));
   }
 
   @ParameterizedTest

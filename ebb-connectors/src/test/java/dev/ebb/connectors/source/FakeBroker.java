@@ -145,6 +145,7 @@ final class FakeBroker implements Brokers {
 
   final List<Log> logs = new ArrayList<>(List.of(new Log(), new Log()));
   final Map<Integer, Long> committedOffsets = new HashMap<>();
+  String clusterId = "cluster";
   Uuid topicId = TOPIC_ID;
   long connectionCount;
   boolean isDown;
@@ -160,7 +161,7 @@ final class FakeBroker implements Brokers {
             .filter(index -> index != leaderlessPartition)
             .boxed()
             .collect(Collectors.toMap(index -> index, _ -> new Leader(NODE, Optional.empty())));
-    return new Topic(Errors.NONE, topicId, knownPartitionCount, leaders, List.of(NODE));
+    return new Topic(Errors.NONE, clusterId, topicId, knownPartitionCount, leaders, List.of(NODE));
   }
 
   @Override
@@ -215,6 +216,7 @@ final class FakeBroker implements Brokers {
             .setResponses(
                 List.of(
                     new FetchResponseData.FetchableTopicResponse()
+                        .setTopic(TOPIC)
                         .setTopicId(topicId)
                         .setPartitions(partitions))));
   }

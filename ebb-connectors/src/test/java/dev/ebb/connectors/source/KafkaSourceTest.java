@@ -7,6 +7,7 @@ import dev.ebb.api.codec.Bytes;
 import dev.ebb.cluster.catalog.Connector;
 import dev.ebb.cluster.catalog.ConnectorDefinition;
 import dev.ebb.cluster.catalog.SourceAssignment;
+import dev.ebb.cluster.catalog.TopicIdentity;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.connectors.source.FakeBroker.Log;
 import dev.ebb.gateway.batch.BatchEncoder;
@@ -383,6 +384,51 @@ class KafkaSourceTest {
     assertThat(listProblems()).contains("FAILED", "created again");
   }
 
+  @Test
+  void continuesWhenAnUpgradeGivesTheTopicAnId() {
+    broker.topicId = Uuid.ZERO_UUID;
+    assignment =
+        new SourceAssignment("source", 0, List.of(0L, 0L), new TopicIdentity("cluster", null));
+    log.appendBatch("before");
+    restartSource(false);
+    assertThat(source.needsPreparation(connector)).isFalse();
+
+    broker.topicId = FakeBroker.TOPIC_ID;
+    log.appendBatch("after");
+    simulation.runFor(Duration.ofSeconds(1));
+
+    assertThat(task.values).containsExactly("before", "after");
+    assertThat(source.needsPreparation(connector)).as("to store the id").isTrue();
+  }
+
+  @Test
+  void continuesOnABrokerWithoutTopicIdsOnlyInTheSameCluster() {
+    broker.topicId = Uuid.ZERO_UUID;
+    log.appendBatch("a");
+    restartSource(false);
+    broker.clusterId = "other";
+    log.appendBatch("of another cluster");
+    simulation.runFor(Duration.ofSeconds(1));
+
+    assertThat(task.values).containsExactly("a");
+    assertThat(listProblems()).contains("FAILED", "another id");
+  }
+
+  @Test
+  void countsTheDeletedRecordsThatItSkips() {
+    log.appendBatch("a");
+    restartSource(false);
+    source.stopCopying();
+    log.appendBatch("deleted", "deleted");
+    log.appendBatch("b");
+    log.startOffset = 3;
+    restartSource(true);
+
+    assertThat(task.values).containsExactly("a", "b");
+    assertThat(source.takeProgress().skippedRecords()).isEqualTo(2);
+    assertThat(source.takeProgress().skippedRecords()).isZero();
+  }
+
   private String listProblems() {
     return source.takeProgress().problems().toString();
   }
@@ -397,10 +443,14 @@ class KafkaSourceTest {
     log.appendBatch("z");
     var planner =
         new StartPlanner(
-            assignment.topicId(), false, 0, timeMs -> List.of(timeMs > 0 ? rewindOffset : 0, 0L));
+            assignment.sourceId(),
+            assignment.identity(),
+            false,
+            0,
+            timeMs -> List.of(timeMs > 0 ? rewindOffset : 0, 0L));
     assignment =
         planner.createRewind(
-            1, 1, List.of(new SourcePosition(3, 0, null, false), SourcePosition.NONE));
+            1, 1, List.of(new SourcePosition(3, 0, null, false), SourcePosition.NONE), _ -> false);
     restartSource(false);
   }
 
@@ -464,6 +514,9 @@ class KafkaSourceTest {
 
   private static SourceAssignment createAssignment(long startTimeMs, Long... startPositions) {
     return new SourceAssignment(
-        FakeBroker.TOPIC_ID.toString(), startTimeMs, List.of(startPositions));
+        "source",
+        startTimeMs,
+        List.of(startPositions),
+        new TopicIdentity("cluster", FakeBroker.TOPIC_ID.toString()));
   }
 }

@@ -4,20 +4,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ebb.cluster.catalog.SourceAssignment;
+import dev.ebb.cluster.catalog.TopicIdentity;
 import dev.ebb.connectors.common.ConnectorException;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Each of three partitions has the offsets from 10 to 19, whose timestamps are 1000 times as large.
  */
 class StartPlannerTest {
   private static final long NOW_MS = 100_000;
+  private static final TopicIdentity IDENTITY = new TopicIdentity("cluster", "id");
   private static final SourcePosition NONE = SourcePosition.NONE;
   private static final SourcePosition COPIED = new SourcePosition(12, 0, null, false);
   private static final SourcePosition SKIPPED = new SourcePosition(12, 0, null, true);
@@ -27,16 +29,16 @@ class StartPlannerTest {
   void startsAFirstRunAtItsTime(long timeMs, long expectedOffset) throws Exception {
     assertThat(
             createPlanner(false)
-                .createAssignment(timeMs, List.of(NONE, NONE, NONE))
+                .createAssignment(timeMs, List.of(NONE, NONE, NONE), Map.of())
                 .startPositions())
         .containsOnly(expectedOffset);
   }
 
-  /** Offset 0 makes the copier fail, since it is deleted. */
+  /** Offset 0 is deleted, so the copier fails, or reports the records that it skips. */
   @ParameterizedTest
   @CsvSource({
     "0, false, 0",
-    "0, true, 10",
+    "0, true, 0",
     "5000, false, 0",
     "15000, false, 15",
     "200000, false, 20"
@@ -46,11 +48,12 @@ class StartPlannerTest {
     StartPlanner planner = createPlanner(allowsLoss);
     List<SourcePosition> positions = List.of(COPIED, COPIED, NONE);
 
-    assertThat(planner.createAssignment(timeMs, positions).startPositions())
+    assertThat(planner.createAssignment(timeMs, positions, Map.of()).startPositions())
         .containsExactly(0L, 0L, expectedOffset);
     assertThat(
             planner
-                .extendAssignment(new SourceAssignment("id", timeMs, List.of(3L, 4L)), positions)
+                .extendAssignment(
+                    new SourceAssignment("id", timeMs, List.of(3L, 4L), IDENTITY), positions)
                 .startPositions())
         .containsExactly(3L, 4L, expectedOffset);
   }
@@ -63,26 +66,11 @@ class StartPlannerTest {
     int truncationCount = StartPlanner.markRewind(7, NONE, positions).truncationCount();
 
     assertThat(
-            createPlanner(false).createRewind(11_000, truncationCount, positions).startPositions())
+            createPlanner(false)
+                .createRewind(11_000, truncationCount, positions, _ -> false)
+                .startPositions())
         .map(encoded -> SourcePosition.decodeStart(encoded, false))
         .containsOnly(new SourcePosition(11, 2, null, false));
-  }
-
-  @ParameterizedTest
-  @CsvSource({"-7, 1, 18", "8, 2, 10"})
-  void repeatsARewindOnlyWhereItHasNotBegun(long rewindId, int expectedCount, long expectedOffset)
-      throws Exception {
-    SourcePosition mark = StartPlanner.markRewind(-7, NONE, List.of(COPIED, COPIED));
-    SourcePosition storedMark = SourcePosition.decode(mark.encode());
-    List<SourcePosition> positions = List.of(new SourcePosition(18, 1, null, false), COPIED);
-    int truncationCount =
-        StartPlanner.markRewind(rewindId, storedMark, positions).truncationCount();
-
-    assertThat(createPlanner(false).createRewind(0, truncationCount, positions).startPositions())
-        .map(encoded -> SourcePosition.decodeStart(encoded, false))
-        .containsExactly(
-            new SourcePosition(expectedOffset, expectedCount, null, false),
-            new SourcePosition(10, expectedCount, null, false));
   }
 
   @ParameterizedTest
@@ -91,7 +79,10 @@ class StartPlannerTest {
       throws Exception {
     List<SourcePosition> positions = List.of(COPIED, new SourcePosition(5, 0, null, false), NONE);
 
-    assertThat(createPlanner(allowsLoss).createRewind(15_000, 1, positions).startPositions())
+    assertThat(
+            createPlanner(allowsLoss)
+                .createRewind(15_000, 1, positions, _ -> false)
+                .startPositions())
         .map(encoded -> Long.toString(SourcePosition.decodeStart(encoded, false).offset()))
         .containsExactly(expectedOffsets.split(" "));
   }
@@ -100,23 +91,10 @@ class StartPlannerTest {
   @Test
   void rewindDoesNotReturnAPartitionThatStaysToItsEarlierOffset() throws Exception {
     List<Long> starts =
-        createPlanner(false).createRewind(15_000, 1, List.of(COPIED)).startPositions();
+        createPlanner(false).createRewind(15_000, 1, List.of(COPIED), _ -> false).startPositions();
 
     assertThat(StartPlanner.applyStarts(List.of(COPIED.advanceTo(14)), starts))
         .containsExactly(COPIED.advanceTo(14));
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "A partition that stays keeps no evidence of the rewind",
-      withExceptions = AssertionError.class)
-  void recoveredRewindDoesNotMoveAPartitionThatHasStayed() throws Exception {
-    StartPlanner planner = createPlanner(false);
-    long start = planner.createRewind(15_000, 1, List.of(COPIED)).startPositions().getFirst();
-    SourcePosition reached = SourcePosition.decodeStart(start, false).advanceTo(18);
-
-    assertThat(planner.createRewind(15_000, 1, List.of(reached)).startPositions())
-        .containsExactly(reached.encodeOffset());
   }
 
   @Test
@@ -133,7 +111,7 @@ class StartPlannerTest {
     List<SourcePosition> unstarted = StartPlanner.applyStarts(List.of(NONE), List.of());
 
     assertThat(List.of(positions, unstarted))
-        .flatMap(each -> createPlanner(false).createRewind(0, 1, each).startPositions())
+        .flatMap(each -> createPlanner(false).createRewind(0, 1, each, _ -> false).startPositions())
         .map(encoded -> SourcePosition.decodeStart(encoded, false).offset())
         .containsExactly(0L, 0L, 10L);
   }
@@ -141,12 +119,13 @@ class StartPlannerTest {
   @Test
   void copiesAPartitionThatIsAddedAfterARewindFromItsStart() throws Exception {
     StartPlanner planner = createPlanner(true);
-    SourceAssignment rewound = planner.createRewind(15_000, 1, List.of(COPIED, COPIED));
-    var storedByEarlierRelease = new SourceAssignment("id", 15_000, rewound.startPositions());
+    SourceAssignment rewound = planner.createRewind(15_000, 1, List.of(COPIED, COPIED), _ -> false);
+    var storedByEarlierRelease =
+        new SourceAssignment("id", 15_000, rewound.startPositions(), IDENTITY);
 
     for (SourceAssignment previous : List.of(rewound, storedByEarlierRelease)) {
       SourceAssignment extended = planner.extendAssignment(previous, List.of(NONE, NONE, NONE));
-      assertThat(extended.startPositions().getLast()).isEqualTo(10);
+      assertThat(extended.startPositions().getLast()).isZero();
       assertThat(extended.startTimeMs()).isZero();
     }
   }
@@ -170,7 +149,11 @@ class StartPlannerTest {
 
   private static StartPlanner createPlanner(boolean allowsLoss) {
     return new StartPlanner(
-        "id", allowsLoss, NOW_MS, timestamp -> Collections.nCopies(3, findOffset(timestamp)));
+        "id",
+        IDENTITY,
+        allowsLoss,
+        NOW_MS,
+        timestamp -> Collections.nCopies(3, findOffset(timestamp)));
   }
 
   private static long findOffset(long timestamp) {
