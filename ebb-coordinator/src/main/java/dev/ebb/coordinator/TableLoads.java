@@ -6,7 +6,6 @@ import dev.ebb.cluster.control.RowRequest;
 import dev.ebb.cluster.control.TaskReport;
 import dev.ebb.cluster.control.WorkerReport;
 import dev.ebb.cluster.metadata.Deployment;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -21,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * wait.
  */
 final class TableLoads {
-  private final Map<TaskId, List<String>> tablesByTask = new HashMap<>();
+  private final Map<TaskId, List<String>> tablesByTask = new TreeMap<>();
   private final Map<TaskId, List<RowRequest>> requestsByTask = new TreeMap<>();
 
   /** Only these can feed a table from a connector. */
@@ -48,7 +47,9 @@ final class TableLoads {
         unreportedSourceTasks.remove(task.task());
       }
     }
-    var current = new ControlMessage.LoadingTables(listTables(), listLatestRequests());
+    var current =
+        new ControlMessage.LoadingTables(
+            listTables(), listLatestRequests(), List.copyOf(tablesByTask.keySet()));
     if (!unreportedSourceTasks.isEmpty() || current.equals(announcement)) {
       return Optional.empty();
     }

@@ -27,6 +27,7 @@ import dev.ebb.worker.topic.TopicService;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -40,6 +41,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A number adds the row of its absolute value, or removes it if it is negative. */
 class TableLoadTest extends RestoreFixture {
   private static final int ROW_COUNT = 300;
+  private static final long SOURCE_ID = Long.MIN_VALUE + 1;
 
   /** Makes a load take several blocks. */
   private static final String ROW_VALUE = "x".repeat(40_000);
@@ -187,11 +189,45 @@ class TableLoadTest extends RestoreFixture {
     assertResults(LongStream.of(1));
   }
 
+  @Test
+  void lookupsWaitForTheBacklogOfAConnectorThatStartsAgain() {
+    startCluster(createPipeline(true, false));
+    startConsumer();
+    sendSourceReport(/* sequence= */ 0, cluster.getLoop().getWallTimeMs());
+    cluster.getSimulation().runFor(Duration.ofSeconds(3));
+
+    sendSourceReport(/* sequence= */ 1, SourceReport.createRegistration(SOURCE_ID, "upstream", 0));
+    assertThat(listOvertakingVerdicts("input")).containsOnly(true);
+    assertThat(listOvertakingVerdicts("queries")).contains(false);
+    cluster.waitUntil("lookups wait", () -> !listOvertakingVerdicts("input").contains(true));
+    var _ = sendUntilAcknowledged("queries", 0, createBatch(LongStream.of(1)));
+    cluster.getSimulation().runFor(Duration.ofSeconds(5));
+    produceNumbers("input", 0, LongStream.of(1));
+    sendSourceReport(/* sequence= */ 2, cluster.getLoop().getWallTimeMs());
+
+    assertResults(LongStream.of(1));
+  }
+
+  private List<Boolean> listOvertakingVerdicts(String topicName) {
+    var verdicts = new ArrayList<Boolean>();
+    var topic = new TopicService.TopicDescriptor(topicName, true, 1);
+    cluster
+        .listNodes(SimulatedNode::isWorker)
+        .forEach(node -> node.call(service -> verdicts.add(service.mayOvertakeLoad(topic, 1))));
+    cluster.getSimulation().runFor(Duration.ofMillis(1));
+    assertThat(verdicts).isNotEmpty();
+    return verdicts;
+  }
+
   private void sendSourceReport(int sequence, long caughtUpTimeMs) {
-    long id = Long.MIN_VALUE + 1;
-    var report = new SourceReport(id, "upstream", 0, caughtUpTimeMs, 0, 0, false);
+    sendSourceReport(
+        sequence, new SourceReport(SOURCE_ID, "upstream", 0, caughtUpTimeMs, 0, 0, false));
+  }
+
+  private void sendSourceReport(int sequence, SourceReport report) {
     var batch =
-        new ProducerBatch(id, 0, sequence, 1, 0, new SourceBatch(report, Bytes.EMPTY).encode());
+        new ProducerBatch(
+            SOURCE_ID, 0, sequence, 1, 0, new SourceBatch(report, Bytes.EMPTY).encode());
     cluster.getSimulation().await(sendUntilAcknowledged("input", 0, batch));
   }
 

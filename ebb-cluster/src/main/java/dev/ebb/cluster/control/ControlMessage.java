@@ -154,8 +154,15 @@ public sealed interface ControlMessage {
     }
   }
 
-  /** Announces the tables whose lookups must wait. See {@link TaskProgress#loadingTables}. */
-  record LoadingTables(List<String> names, @Since(Revision.V5) List<RowRequest> rowRequests)
+  /**
+   * Announces the tables whose lookups must wait. See {@link TaskProgress#loadingTables}.
+   *
+   * @param tasks those whose reports have named one
+   */
+  record LoadingTables(
+      List<String> names,
+      @Since(Revision.V5) List<RowRequest> rowRequests,
+      @Since(Revision.V6) List<TaskId> tasks)
       implements ControlMessage {}
 
   /** Tells an unallocated node that it is being provisioned. */

@@ -50,6 +50,11 @@ public interface ControlPlane extends MetadataClient, CatalogClient {
    */
   boolean mayBeLoadingTable(String name);
 
+  /** Returns the tasks for which the leader has announced that lookups wait. */
+  default List<TaskId> listLoadingTasks() {
+    return List.of();
+  }
+
   /** Returns what the leader has announced of {@link TaskProgress#rowRequests}. */
   List<RowRequest> listRowRequests();
 

@@ -192,6 +192,11 @@ public final class CoordinatorClient implements ControlPlane, AutoCloseable {
   }
 
   @Override
+  public List<TaskId> listLoadingTasks() {
+    return loadingTables == null ? List.of() : loadingTables.tasks();
+  }
+
+  @Override
   public List<RowRequest> listRowRequests() {
     return loadingTables == null ? List.of() : loadingTables.rowRequests();
   }

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * metrics.
  *
  * @param loadingTables the tables whose copy in the task is incomplete, or that it feeds from a
- *     source that has never caught up. Null until the task has read its state.
+ *     source that has not caught up since its start. Null until the task has read its state.
  * @param rowRequests for the copies that an accepted loss has left incomplete
  */
 public record TaskProgress(

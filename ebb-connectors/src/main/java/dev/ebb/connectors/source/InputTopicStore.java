@@ -86,14 +86,8 @@ final class InputTopicStore implements SourceStore {
         startIndex,
         endIndex,
         index ->
-            new SourceReport(
-                computeProducerId(sourceId, index),
-                definition.target(),
-                index,
-                0,
-                0,
-                0,
-                /* isRetired= */ false));
+            SourceReport.createRegistration(
+                computeProducerId(sourceId, index), definition.target(), index));
   }
 
   @Override

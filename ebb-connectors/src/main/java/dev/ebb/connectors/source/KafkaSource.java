@@ -11,9 +11,7 @@ import dev.ebb.connectors.common.CoalescedAction;
 import dev.ebb.connectors.common.ConnectorEnvironment;
 import dev.ebb.connectors.common.ConnectorException;
 import dev.ebb.connectors.common.ConnectorRuntime;
-import dev.ebb.connectors.kafka.KafkaClients;
 import dev.ebb.gateway.rpc.SourceWriter;
-import dev.ebb.gateway.rpc.TopicClient;
 import dev.ebb.worker.topic.TopicService.TopicDescriptor;
 import java.io.IOException;
 import java.util.List;
@@ -25,7 +23,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
@@ -91,24 +88,7 @@ public final class KafkaSource implements ConnectorRuntime {
             NetworkBrokers.connect(definition.target(), properties),
             properties.getOrDefault("group.id", defaultGroupId));
     return new KafkaSource(
-        services,
-        definition,
-        connector -> {
-          TopicClient client = environment.topicClient();
-          List<Connector> running =
-              KafkaClients.awaitResult(
-                  CompletableFuture.supplyAsync(
-                      environment.control()::getConnectors, environment.loop()),
-                  "cannot list the connectors");
-          try (Admin admin = Admin.create(KafkaClients.createConfig(properties))) {
-            return new SourcePreparation(
-                    connector,
-                    new AdminTopic(admin, properties, definition.target(), defaultGroupId),
-                    new InputTopicStore(client, definition, running),
-                    client.getWallTimeMs())
-                .prepareAssignment();
-          }
-        });
+        services, definition, new WorkerPreparer(environment, properties, defaultGroupId));
   }
 
   @Override

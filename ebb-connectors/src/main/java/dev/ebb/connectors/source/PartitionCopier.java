@@ -200,9 +200,11 @@ final class PartitionCopier {
 
   /** Earlier chunks have delivered all before {@code readOffset}. */
   private void sendChunk(ChunkBuilder chunk, long readOffset) {
+    // The first catch-up ends a table's load, so its rows must have reached the other tasks too.
+    long reachedOffset = caughtUpTimeMs == 0 ? feed.findFlushedOffset(readOffset) : readOffset;
     // Under steady load the latest end is never reached, so an earlier one stays the goal.
-    if (readOffset >= pendingEnd.offset) {
-      caughtUpTimeMs = (readOffset >= latestEnd.offset ? latestEnd : pendingEnd).timeMs;
+    if (reachedOffset >= pendingEnd.offset) {
+      caughtUpTimeMs = (reachedOffset >= latestEnd.offset ? latestEnd : pendingEnd).timeMs;
       pendingEnd = latestEnd;
     }
     SourcePosition end = getReader().getPosition();
@@ -216,7 +218,7 @@ final class PartitionCopier {
             Math.max(0, latestEnd.offset - end.offset()),
             chunk.getMaxTimestampMs(),
             /* isRetired= */ false);
-    feed.sendChunk(chunk, report, end);
+    feed.sendChunk(chunk, report, readOffset, end);
   }
 
   /** Kafka's decoders throw various exceptions at malformed batches. */

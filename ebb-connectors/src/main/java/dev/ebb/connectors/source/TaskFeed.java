@@ -27,7 +27,12 @@ final class TaskFeed {
   }
 
   private record Input(
-      ProducerBatch batch, long offset, int recordCount, long heapBytes, Cancellable cacheEntry) {}
+      ProducerBatch batch,
+      long readOffset,
+      long offset,
+      int recordCount,
+      long heapBytes,
+      Cancellable cacheEntry) {}
 
   private final Task task;
   private final PendingBatches pendingBatches;
@@ -101,8 +106,19 @@ final class TaskFeed {
     return count;
   }
 
-  /** Sends {@code chunk}, which may be empty, and moves the source to {@code end}. */
-  void sendChunk(ChunkBuilder chunk, SourceReport report, SourcePosition end) {
+  /**
+   * Returns the offset before which all records are acknowledged, given that those before {@code
+   * readOffset} are sent. Their rows are then in all copies of their tables.
+   */
+  long findFlushedOffset(long readOffset) {
+    return unacknowledged.isEmpty() ? readOffset : unacknowledged.getFirst().readOffset;
+  }
+
+  /**
+   * Sends {@code chunk}, which may be empty, and moves the source from {@code readOffset} to {@code
+   * end}.
+   */
+  void sendChunk(ChunkBuilder chunk, SourceReport report, long readOffset, SourcePosition end) {
     List<Message> messages = chunk.getMessages();
     ProducerBatch batch =
         SourceWriter.createBatch(
@@ -117,7 +133,9 @@ final class TaskFeed {
             ? () -> {}
             : pendingBatches.cacheRecords(
                 new DecodedBatch(batch.payload(), messages, chunk.getHeapBytes()));
-    var input = new Input(batch, end.offset(), messages.size(), chunk.getHeapBytes(), cacheEntry);
+    var input =
+        new Input(
+            batch, readOffset, end.offset(), messages.size(), chunk.getHeapBytes(), cacheEntry);
     unacknowledged.add(input);
     addBytes(input.heapBytes);
     offerInput(input);

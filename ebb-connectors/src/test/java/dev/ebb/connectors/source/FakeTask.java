@@ -21,6 +21,7 @@ final class FakeTask {
   final List<String> values = new ArrayList<>();
   final List<Long> timestampsMs = new ArrayList<>();
   final List<SourceBatch> inputs = new ArrayList<>();
+  Duration answerDelay = Duration.ofMillis(10);
   BooleanSupplier hasCapacity = () -> true;
 
   private final EventLoop loop;
@@ -43,7 +44,7 @@ final class FakeTask {
       callback.accept(new ProduceResult.AfterGap(position.nextSequence()));
     } else {
       ProduceResult result = batch.recordCount() == 0 ? position : admitBatch(batch);
-      loop.schedule(Duration.ofMillis(10), () -> callback.accept(result));
+      loop.schedule(answerDelay, () -> callback.accept(result));
     }
   }
 

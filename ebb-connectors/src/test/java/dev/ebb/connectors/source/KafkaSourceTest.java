@@ -384,6 +384,22 @@ class KafkaSourceTest {
     assertThat(listProblems()).contains("FAILED", "created again");
   }
 
+  /** An acknowledgement shows that a table's rows have reached all its copies. */
+  @Test
+  void reportsItsFirstCatchUpOnlyOnceTheRecordsAreAcknowledged() {
+    log.appendBatch("row");
+    task.answerDelay = Duration.ofSeconds(3);
+    startSource(false);
+    simulation.runUntil(() -> !task.values.isEmpty(), Duration.ofSeconds(10));
+    simulation.runFor(Duration.ofMillis(2900));
+    assertThat(task.inputs)
+        .hasSizeGreaterThan(2)
+        .allMatch(input -> input.report().caughtUpTimeMs() == 0);
+
+    simulation.runFor(Duration.ofSeconds(1));
+    assertThat(task.getLastReport().caughtUpTimeMs()).isPositive();
+  }
+
   @Test
   void continuesWhenAnUpgradeGivesTheTopicAnId() {
     broker.topicId = Uuid.ZERO_UUID;

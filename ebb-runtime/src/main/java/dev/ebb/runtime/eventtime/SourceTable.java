@@ -3,6 +3,8 @@ package dev.ebb.runtime.eventtime;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.RevisionCodec;
+import dev.ebb.api.compat.Revision;
+import dev.ebb.api.compat.Since;
 import dev.ebb.cluster.control.TaskProgress;
 import dev.ebb.cluster.io.VersionedCodec;
 import dev.ebb.runtime.keyed.TaskState;
@@ -21,14 +23,27 @@ import org.jspecify.annotations.Nullable;
 public final class SourceTable {
   public static final String TABLE_NAME = "sources/";
 
-  /** A source's latest report, and the latest {@link SourceReport#caughtUpTimeMs} of all. */
-  public record Entry(SourceReport report, long reportTimeMs, long caughtUpTimeMs) {
+  /**
+   * A source's latest report, and the latest {@link SourceReport#caughtUpTimeMs} of all.
+   *
+   * @param startTimeMs when its connector has last been started, or 0
+   */
+  public record Entry(
+      SourceReport report,
+      long reportTimeMs,
+      long caughtUpTimeMs,
+      @Since(Revision.V6) long startTimeMs) {
+    /** Returns whether records that the source had at its connector's start may be outstanding. */
+    public boolean isLoading() {
+      return caughtUpTimeMs <= startTimeMs;
+    }
+
     TaskProgress.Source describeProgress(long nowMs) {
       return new TaskProgress.Source(
           report.id(),
           report.name(),
           report.partition(),
-          report.lagRecords(),
+          Math.max(0, report.lagRecords()),
           Math.max(0, nowMs - reportTimeMs),
           caughtUpTimeMs == 0 ? null : Math.max(0, nowMs - caughtUpTimeMs));
     }
@@ -83,15 +98,17 @@ public final class SourceTable {
     }
     var updated = new ArrayList<Entry>();
     long caughtUpTimeMs = Math.min(report.caughtUpTimeMs(), timeMs);
+    long startTimeMs = report.isRegistration() ? timeMs : 0;
     for (Entry entry : previous) {
       if (entry.report.id() == report.id()) {
         caughtUpTimeMs = Math.max(caughtUpTimeMs, entry.caughtUpTimeMs);
+        startTimeMs = Math.max(startTimeMs, entry.startTimeMs);
       } else {
         updated.add(entry);
       }
     }
     if (!report.isRetired()) {
-      updated.add(new Entry(report, timeMs, caughtUpTimeMs));
+      updated.add(new Entry(report, timeMs, caughtUpTimeMs, startTimeMs));
     }
     entries.set(updated);
   }

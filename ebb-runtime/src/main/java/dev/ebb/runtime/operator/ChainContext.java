@@ -173,7 +173,7 @@ final class ChainContext {
             names.add(name);
           }
         });
-    if (listSources().stream().anyMatch(source -> source.caughtUpTimeMs() == 0)) {
+    if (listSources().stream().anyMatch(SourceTable.Entry::isLoading)) {
       names.addAll(
           topology
               .graph()

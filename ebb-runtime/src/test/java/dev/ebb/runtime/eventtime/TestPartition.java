@@ -60,7 +60,7 @@ final class TestPartition {
     var report =
         new SourceReport(
             -2, "upstream", 0, caughtUpTimeMs, 0, maxTimestampMs, /* isRetired= */ false);
-    sources = List.of(new SourceTable.Entry(report, timeMs, caughtUpTimeMs));
+    sources = List.of(new SourceTable.Entry(report, timeMs, caughtUpTimeMs, 0));
     runBlock(null, report, eventTimesMs);
   }
 

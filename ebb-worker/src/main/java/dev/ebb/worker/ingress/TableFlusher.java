@@ -47,6 +47,7 @@ public final class TableFlusher {
   private final Map<TaskId, ReceivedRequest> receivedBySource = new LinkedHashMap<>();
   private TablePaths.Targets targets = new TablePaths.Targets(Set.of(), Set.of());
   private Set<String> awaitedTables = Set.of();
+  private boolean feedsTable;
   private int pathsVersion;
 
   TableFlusher(TaskContext task, BlockExecutor executor) {
@@ -76,6 +77,11 @@ public final class TableFlusher {
       flushedEndsByTarget.put(request.target(), sent.endSequence);
       task.onUnblocked().run();
     }
+  }
+
+  /** Returns false if the task's chain is known to send no input to a table. */
+  public boolean mayFeedTable() {
+    return !tryUpdatePaths() || feedsTable;
   }
 
   public boolean hasRequests() {
@@ -128,6 +134,7 @@ public final class TableFlusher {
       TablePaths paths = topology.graph().getTablePaths();
       targets = paths.getTargets(task.id().chain());
       awaitedTables = paths.getAwaitedTables(task.id().chain());
+      feedsTable = !paths.listFedTables(topology.getChain(task.id()).stages().getFirst()).isEmpty();
       outbox.setTableChains(targets.chains());
     }
     return true;

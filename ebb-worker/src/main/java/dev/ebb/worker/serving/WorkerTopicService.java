@@ -22,9 +22,11 @@ import dev.ebb.worker.topic.ProducerBatch;
 import dev.ebb.worker.trace.Tracer;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Serves the partitions whose tasks a worker runs. */
@@ -35,6 +37,7 @@ public final class WorkerTopicService extends RoutingTopicService implements Aut
   private static final Duration REMOTE_READ_TIMEOUT = Duration.ofSeconds(20);
 
   private final EventLoop loop;
+  private final ControlPlane control;
 
   private final TaskTable table;
   private final ReadBarrier barrier;
@@ -57,6 +60,7 @@ public final class WorkerTopicService extends RoutingTopicService implements Aut
       Tracer tracer) {
     super(loop, control);
     this.loop = loop;
+    this.control = control;
     this.table = table;
     this.barrier = barrier;
     this.isolation = isolation;
@@ -102,6 +106,15 @@ public final class WorkerTopicService extends RoutingTopicService implements Aut
   @Override
   public InputSchedule getInputSchedule() {
     return inputSchedule;
+  }
+
+  @Override
+  public boolean mayOvertakeLoad(TopicDescriptor topic, int partitionCount) {
+    Task first = table.getTask(getTaskId(topic, 0));
+    return (first == null || first.getInput().getTableFlusher().mayFeedTable())
+        && !IntStream.range(0, Math.min(partitionCount, topic.partitionCount()))
+            .mapToObj(partition -> getTaskId(topic, partition))
+            .allMatch(Set.copyOf(control.listLoadingTasks())::contains);
   }
 
   @Override

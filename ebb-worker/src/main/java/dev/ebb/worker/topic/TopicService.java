@@ -66,6 +66,14 @@ public interface TopicService extends OutputReader {
    */
   boolean mayHaveLostBatches(TopicDescriptor topic, int partition);
 
+  /**
+   * Returns whether lookups can still overtake the rows of sources that were just registered in the
+   * first {@code partitionCount} partitions. Call it on the leader of partition 0.
+   */
+  default boolean mayOvertakeLoad(TopicDescriptor topic, int partitionCount) {
+    return false;
+  }
+
   /** Returns an id that the cluster has never given out. */
   long allocateProducerId();
 
