@@ -147,6 +147,7 @@ public final class Json {
     builder.addModules(
         ContainerOrder.createModule(type, /* isStored= */ false),
         TimePatterns.createModule(/* isStored= */ false, base),
+        TimeReader.createModule(),
         Integers.createByteRangeModule());
     builder.addModules(BinaryForm.createModules());
     return ExactValues.configure(builder).build();

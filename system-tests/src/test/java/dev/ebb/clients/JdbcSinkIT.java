@@ -473,6 +473,10 @@ class JdbcSinkIT {
           text        | "10:00Z[UTC]"                              | '10:00Z[UTC]'
           timestamptz | "2026-03-01T10:00:00+01:00[Europe/Berlin]" | '2026-03-01 09:00Z'
           timestamptz | "2026-03-01T10:00Z[UTC]"                   | '2026-03-01 10:00Z'
+          timestamptz | 1782907200123                              | '2026-07-01 12:00:00.123Z'
+          timestamptz | 1701010101                                 | '2023-11-26 14:48:21Z'
+          timestamp   | "1782907200000000"                         | '2026-07-01 12:00'
+          date[]      | [20635, 20260702]                          | '{2026-07-01,2026-07-02}'
           """)
   void storesBytesAndZonedTimesAsEbbWritesThem(String type, String json, String expectedSql)
       throws Exception {
@@ -509,6 +513,34 @@ class JdbcSinkIT {
 
     assertThat(database.executeSql("SELECT time AT TIME ZONE 'UTC' FROM other"))
         .containsExactly("2026-07-01 06:15:00");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {"DATABASE postgres | ISO, DMY", "ROLE ebb | German", "ROLE ebb | SQL, European"})
+  void readsADateInTheDatabasesOrder(String scope, String style) throws Exception {
+    database.executeSql("ALTER %s SET datestyle = '%s'".formatted(scope, style));
+    try {
+      openTable("day date PRIMARY KEY");
+      writeValues("{\"day\": \"04.03.2026\"}", "{\"day\": \"05/06/2026\"}");
+      writeDeletion("05.06.2026");
+    } finally {
+      database.executeSql("ALTER " + scope + " RESET datestyle");
+    }
+
+    assertThat(database.executeSql("SELECT to_char(day, 'YYYY-MM-DD') FROM other"))
+        .containsExactly("2026-03-04");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"date, 1701010101", "date, 260701", "timestamptz, 260701"})
+  void rejectsAnAmbiguousNumberForATime(String type, String json) throws Exception {
+    openTable("due " + type);
+
+    assertThatThrownBy(() -> writeValues("{\"due\": " + json + "}"))
+        .isInstanceOf(RejectedRecordException.class)
+        .hasMessageContaining("'due'");
   }
 
   @Test

@@ -4,9 +4,7 @@ import java.io.IOException;
 import java.sql.Connection;
 import java.sql.Driver;
 import java.sql.PreparedStatement;
-import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.Statement;
 import java.util.Properties;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +37,8 @@ final class Database implements AutoCloseable {
         set_config('jit', 'off', true),
         set_config('synchronous_commit',
           replace(current_setting('synchronous_commit'), 'off', 'on'), true),
-        set_config('TimeZone', ?, true)
+        set_config('TimeZone', ?, true),
+        set_config('DateStyle', ?, true)
       """;
 
   /**
@@ -58,22 +57,13 @@ final class Database implements AutoCloseable {
 
   private static final String INSUFFICIENT_PRIVILEGE = "42501";
 
-  private static final String SELECT_SERVER_ZONE =
-      """
-      SELECT setting FROM pg_show_all_file_settings()
-      WHERE lower(name) = 'timezone' AND applied ORDER BY seqno DESC LIMIT 1
-      """;
-
-  private static final String MAY_READ_FILE_SETTINGS =
-      "SELECT has_function_privilege('pg_show_all_file_settings()', 'EXECUTE')";
-
   private static final double STATEMENT_SHARE_OF_TIMEOUT = 0.8;
 
   interface Transaction<T, E extends Exception> {
     T execute(Connection connection) throws SQLException, IOException, E;
   }
 
-  private record Session(Connection connection, String timeZone) {}
+  private record Session(Connection connection, TimeSettings times) {}
 
   private final Driver driver;
   private final String url;
@@ -119,9 +109,9 @@ final class Database implements AutoCloseable {
     Connection connection = driver.connect(url, properties);
     try {
       endStalledTransactions(connection);
-      String timeZone = readTimeZone(connection);
+      TimeSettings times = TimeSettings.read(connection);
       connection.setAutoCommit(false);
-      return new Session(connection, timeZone);
+      return new Session(connection, times);
     } catch (SQLException e) {
       connection.close();
       throw e;
@@ -144,35 +134,11 @@ final class Database implements AutoCloseable {
     return (long) (STATEMENT_SHARE_OF_TIMEOUT * connection.getNetworkTimeout());
   }
 
-  /**
-   * The driver replaces the session's zone with the JVM's, and so hides the configured one. Only a
-   * privileged user can read the server's, which initdb also sets as that of the log.
-   */
-  private static String readTimeZone(Connection connection) throws SQLException {
-    try (Statement statement = connection.createStatement()) {
-      ResultSet privilege = statement.executeQuery(MAY_READ_FILE_SETTINGS);
-      privilege.next();
-      String query =
-          """
-          SELECT coalesce(
-            (SELECT split_part(setting, '=', 2) FROM pg_db_role_setting, unnest(setconfig) AS setting
-              WHERE lower(split_part(setting, '=', 1)) = 'timezone'
-                AND setrole IN (0, (SELECT oid FROM pg_roles WHERE rolname = session_user))
-                AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
-              ORDER BY setrole DESC, setdatabase DESC LIMIT 1),
-            (%s), current_setting('log_timezone'))
-          """
-              .formatted(privilege.getBoolean(1) ? SELECT_SERVER_ZONE : "NULL");
-      ResultSet zone = statement.executeQuery(query);
-      zone.next();
-      return zone.getString(1);
-    }
-  }
-
   private static void configureTransaction(Session session) throws SQLException {
     try (PreparedStatement configure = session.connection.prepareStatement(CONFIGURE)) {
       configure.setString(1, Long.toString(getStatementTimeoutMs(session.connection)));
-      configure.setString(2, session.timeZone);
+      configure.setString(2, session.times.zone());
+      configure.setString(3, session.times.dateStyle());
       configure.execute();
     }
   }

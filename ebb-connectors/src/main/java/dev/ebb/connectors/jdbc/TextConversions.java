@@ -1,6 +1,9 @@
 package dev.ebb.connectors.jdbc;
 
 import dev.ebb.api.sink.RejectedRecordException;
+import dev.ebb.json.EpochNumbers;
+import java.math.BigDecimal;
+import java.time.DateTimeException;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HexFormat;
@@ -13,8 +16,8 @@ import tools.jackson.core.TokenStreamContext;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
- * Rewrites the strings of one column's JSON that Ebb's formats write in another form than
- * PostgreSQL reads: bytes as Base64, and a time with its zone's name.
+ * Rewrites the values of one column's JSON that have another form than PostgreSQL reads: bytes as
+ * Base64, a time with its zone's name, and a time as a number.
  *
  * @param typesByPath bytea, a type of time or an array of either, by the attributes of composite
  *     types that lead to it
@@ -22,6 +25,8 @@ import tools.jackson.databind.json.JsonMapper;
 record TextConversions(Map<List<String>, String> typesByPath) {
   private static final JsonMapper MAPPER = JsonMapper.shared();
   private static final String HEX_PREFIX = "\\x";
+  private static final Pattern LONG_NUMBER = Pattern.compile("-?\\d{9,}(\\.\\d+)?");
+  private static final Pattern BASIC_DATE = Pattern.compile("(19|20)\\d{6}");
   private static final Pattern ZONE_NAME = Pattern.compile("(Z|[+-][\\d:]+)\\[[^\\[\\]]+]$");
 
   /** Leaves all else in {@code json} as it was written. */
@@ -33,17 +38,26 @@ record TextConversions(Map<List<String>, String> typesByPath) {
     int copiedLength = 0;
     try (JsonParser parser = MAPPER.createParser(json)) {
       for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
-        String type = token == JsonToken.VALUE_STRING ? typesByPath.get(getPath(parser)) : null;
+        String type =
+            token == JsonToken.VALUE_STRING || token.isNumeric()
+                ? typesByPath.get(getPath(parser))
+                : null;
         // A string in place of a whole array is a literal in PostgreSQL's own form.
-        if (type != null && (!type.endsWith("[]") || parser.streamReadContext().inArray())) {
+        if (type != null
+            && !(token.isNumeric() && type.startsWith("bytea"))
+            && (!type.endsWith("[]") || parser.streamReadContext().inArray())) {
           converted.append(json, copiedLength, (int) parser.currentTokenLocation().getCharOffset());
           String text = parser.getString();
           converted.append(
               MAPPER.writeValueAsString(
                   type.startsWith("bytea")
                       ? convertBytes(text, columnName)
-                      : ZONE_NAME.matcher(text).replaceFirst("$1")));
-          copiedLength = (int) parser.currentLocation().getCharOffset();
+                      : convertTime(text, token.isNumeric(), type, columnName)));
+          copiedLength =
+              (int)
+                  (token.isNumeric()
+                      ? parser.currentTokenLocation().getCharOffset() + text.length()
+                      : parser.currentLocation().getCharOffset());
         }
       }
     }
@@ -60,6 +74,26 @@ record TextConversions(Map<List<String>, String> typesByPath) {
       }
     }
     return path;
+  }
+
+  /** PostgreSQL would take some numbers for a year, a month and a day, such as 1701010101. */
+  private static String convertTime(String text, boolean isNumber, String type, String columnName)
+      throws RejectedRecordException {
+    if (!isNumber && !LONG_NUMBER.matcher(text).matches()) {
+      return ZONE_NAME.matcher(text).replaceFirst("$1");
+    }
+    try {
+      var number = new BigDecimal(text);
+      if (type.startsWith("date")) {
+        return EpochNumbers.inferDate(number).toString();
+      }
+      return BASIC_DATE.matcher(text).matches()
+          ? text
+          : EpochNumbers.inferInstant(number).toString();
+    } catch (DateTimeException | NumberFormatException e) {
+      throw new RejectedRecordException(
+          "the number for the column '%s' is no time: %s".formatted(columnName, e.getMessage()));
+    }
   }
 
   private static String convertBytes(String text, String columnName)
