@@ -2,12 +2,15 @@ package dev.ebb.api;
 
 import dev.ebb.api.WindowUpdate.Timing;
 import dev.ebb.api.codec.Codecs;
+import dev.ebb.api.compat.CodecRules;
 import dev.ebb.api.state.SortedMapState;
 import dev.ebb.api.state.ValueState;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps an aggregate for each window until {@code latenessMs} after its end. Unlike {@link
@@ -15,6 +18,7 @@ import java.util.function.Function;
  *
  * @param intervalMs 0 without early updates
  * @param aggregates by the window's end, which is unique since sessions do not overlap
+ * @param replacedWindows by a session's end, what its next update replaces; null for other windows
  */
 record UpdatingWindowFunction<K, T, A>(
     Windows windows,
@@ -23,7 +27,8 @@ record UpdatingWindowFunction<K, T, A>(
     long intervalMs,
     Function<T, A> mapper,
     BinaryOperator<A> merger,
-    SortedMapState.Descriptor<Long, Pair<Status, A>> aggregates)
+    SortedMapState.Descriptor<Long, Pair<Status, A>> aggregates,
+    SortedMapState.@Nullable Descriptor<Long, List<Window>> replacedWindows)
     implements EventTimeFunction<K, T, WindowUpdate<K, A>>, Stage.WindowProvider {
   /** {@code isEmitted} is true if no record has followed the window's last update. */
   record Status(long startMs, boolean isEmitted) {}
@@ -107,6 +112,7 @@ record UpdatingWindowFunction<K, T, A>(
     SortedMapState<Long, Pair<Status, A>> state = context.getState(aggregates);
     Window merged = own;
     A total = added;
+    var replaced = new ArrayList<Window>();
     for (Long endMs = state.getHigherKey(own.startMs());
         endMs != null;
         endMs = state.getHigherKey(endMs)) {
@@ -119,11 +125,32 @@ record UpdatingWindowFunction<K, T, A>(
           new Window(
               Math.min(session.first().startMs, merged.startMs()), Math.max(endMs, merged.endMs()));
       state.remove(endMs);
+      replaced.addAll(takeReplacedWindows(endMs, context));
+      // An update at the end of a window does not change its status.
+      if (session.first().isEmitted || endMs <= context.getWatermarkMs()) {
+        replaced.add(new Window(session.first().startMs, endMs));
+      }
       if (state.get(endMs - latenessMs) == null) {
         context.deleteTimer(endMs);
       }
     }
+    if (!replaced.isEmpty() && replacedWindows != null && CodecRules.hasReplacedWindows()) {
+      context.getState(replacedWindows).put(merged.endMs(), replaced);
+    }
     updateWindow(merged, total, /* isNew= */ true, context);
+  }
+
+  private List<Window> takeReplacedWindows(long endMs, KeyedContext<?, ?> context) {
+    if (replacedWindows == null || !CodecRules.hasReplacedWindows()) {
+      return List.of();
+    }
+    SortedMapState<Long, List<Window>> state = context.getState(replacedWindows);
+    List<Window> replaced = state.get(endMs);
+    if (replaced == null) {
+      return List.of();
+    }
+    state.remove(endMs);
+    return replaced;
   }
 
   private void updateWindow(
@@ -148,6 +175,10 @@ record UpdatingWindowFunction<K, T, A>(
 
   private void emitUpdate(
       Window window, A total, Timing updateTiming, KeyedContext<K, WindowUpdate<K, A>> context) {
-    context.emit(new WindowUpdate<>(context.getKey(), window, total, updateTiming));
+    List<Window> replaced =
+        takeReplacedWindows(window.endMs(), context).stream()
+            .filter(other -> !other.equals(window))
+            .toList();
+    context.emit(new WindowUpdate<>(context.getKey(), window, total, updateTiming, replaced));
   }
 }

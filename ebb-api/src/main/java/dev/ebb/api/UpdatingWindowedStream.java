@@ -45,6 +45,7 @@ public final class UpdatingWindowedStream<K, T> {
   public <A> KeyedStream<K, WindowUpdate<K, A>> aggregate(
       String name, Function<T, A> mapper, BinaryOperator<A> merger, Codec<A> codec) {
     windowed.validateArguments(name, mapper, merger, codec);
+    boolean isSession = windowed.windows instanceof Windows.Sessions;
     var function =
         new UpdatingWindowFunction<K, T, A>(
             windowed.windows,
@@ -60,9 +61,13 @@ public final class UpdatingWindowedStream<K, T> {
                     "status",
                     Codecs.ofRecord(UpdatingWindowFunction.Status.class),
                     "aggregate",
-                    codec)));
+                    codec)),
+            isSession
+                ? new SortedMapState.Descriptor<>(
+                    "replaced", Codecs.LONG, WindowUpdate.WINDOWS_CODEC)
+                : null);
     KeyedStream<K, T> stream = windowed.stream;
     return stream.process(
-        name, function, WindowUpdate.createCodec(stream.getKeyType().codec(), codec));
+        name, function, WindowUpdate.createCodec(stream.getKeyType().codec(), codec, isSession));
   }
 }

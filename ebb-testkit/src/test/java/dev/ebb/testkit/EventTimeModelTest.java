@@ -15,10 +15,12 @@ import dev.ebb.cluster.TaskId;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
@@ -60,6 +62,7 @@ class EventTimeModelTest {
   private final Random random;
   private final List<Arrival> arrivals = new ArrayList<>();
   private final List<String> expected = new ArrayList<>();
+  private final Map<String, Set<Window>> updatedWindowsByKey = new HashMap<>();
 
   EventTimeModelTest(long seed) {
     this.seed = seed;
@@ -211,8 +214,7 @@ class EventTimeModelTest {
         Window window = windows instanceof Windows.Sessions ? mergeSessions(counts, own) : own;
         long count = counts.merge(window, 1L, Long::sum);
         if (window.endMs() <= watermarkMs) {
-          expected.add(
-              new WindowUpdate<>(arrival.event.key(), window, count, Timing.LATE).toString());
+          expectUpdate(arrival.event.key(), window, count, Timing.LATE);
         }
       }
     }
@@ -235,9 +237,26 @@ class EventTimeModelTest {
             counts.forEach(
                 (window, count) -> {
                   if (window.endMs() > previousMs && window.endMs() <= watermarkMs) {
-                    expected.add(new WindowUpdate<>(key, window, count, Timing.ON_TIME).toString());
+                    expectUpdate(key, window, count, Timing.ON_TIME);
                   }
                 }));
+  }
+
+  /** An update replaces the smaller windows within it whose results a reader still has. */
+  private void expectUpdate(String key, Window window, long count, Timing timing) {
+    Set<Window> stored = updatedWindowsByKey.computeIfAbsent(key, _ -> new HashSet<>());
+    List<Window> replaced =
+        stored.stream()
+            .filter(
+                other ->
+                    !other.equals(window)
+                        && window.startMs() <= other.startMs()
+                        && other.endMs() <= window.endMs())
+            .sorted(Comparator.comparingLong(Window::startMs))
+            .toList();
+    replaced.forEach(stored::remove);
+    stored.add(window);
+    expected.add(new WindowUpdate<>(key, window, count, timing, replaced).toString());
   }
 
   private static List<Window> listWindows(Windows windows, long timeMs) {

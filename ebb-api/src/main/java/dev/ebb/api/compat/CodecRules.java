@@ -24,6 +24,12 @@ public enum CodecRules {
    */
   FOURTH_RELEASE,
 
+  /** Like {@link #FIFTH_RELEASE}, but a record's map is sorted by its encoded keys. */
+  FIFTH_RELEASE_WITH_SORTED_MAPS,
+
+  /** Those of release 0.5.0, in which the update of a session names no replaced windows. */
+  FIFTH_RELEASE,
+
   /** Like {@link #LATEST}, but a record's map is sorted by its encoded keys. */
   SORTED_RECORD_MAPS,
 
@@ -42,7 +48,12 @@ public enum CodecRules {
 
   /** Returns whether a record's map is sorted by its encoded keys, whatever its own order. */
   public static boolean sortsRecordMaps() {
-    return getCurrent() != LATEST;
+    return getCurrent().hasSortedMaps();
+  }
+
+  /** Returns whether the updates of a session have the windows that they replace. */
+  public static boolean hasReplacedWindows() {
+    return getCurrent().compareTo(FIFTH_RELEASE) > 0;
   }
 
   /**
@@ -52,7 +63,11 @@ public enum CodecRules {
    *     may then depend on the decoded order, which a deploy's comparison of keys cannot detect.
    */
   public CodecRules selectSuccessor(boolean storesRecordMaps) {
-    return this != LATEST && storesRecordMaps ? SORTED_RECORD_MAPS : LATEST;
+    return hasSortedMaps() && storesRecordMaps ? SORTED_RECORD_MAPS : LATEST;
+  }
+
+  private boolean hasSortedMaps() {
+    return this != FIFTH_RELEASE && this != LATEST;
   }
 
   /** Returns the result of {@code step}, during which {@link #getCurrent} returns these rules. */
