@@ -8,9 +8,9 @@ import dev.ebb.api.state.ValueState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps an aggregate for each window until {@code latenessMs} after its end. Unlike {@link
@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param intervalMs 0 without early updates
  * @param aggregates by the window's end, which is unique since sessions do not overlap
- * @param replacedWindows by a session's end, what its next update replaces; null for other windows
+ * @param replacedWindows by a session's end, what its next update replaces; empty for other windows
  */
 record UpdatingWindowFunction<K, T, A>(
     Windows windows,
@@ -28,7 +28,7 @@ record UpdatingWindowFunction<K, T, A>(
     Function<T, A> mapper,
     BinaryOperator<A> merger,
     SortedMapState.Descriptor<Long, Pair<Status, A>> aggregates,
-    SortedMapState.@Nullable Descriptor<Long, List<Window>> replacedWindows)
+    Optional<SortedMapState.Descriptor<Long, List<Window>>> replacedWindows)
     implements EventTimeFunction<K, T, WindowUpdate<K, A>>, Stage.WindowProvider {
   /** {@code isEmitted} is true if no record has followed the window's last update. */
   record Status(long startMs, boolean isEmitted) {}
@@ -134,17 +134,17 @@ record UpdatingWindowFunction<K, T, A>(
         context.deleteTimer(endMs);
       }
     }
-    if (!replaced.isEmpty() && replacedWindows != null && CodecRules.hasReplacedWindows()) {
-      context.getState(replacedWindows).put(merged.endMs(), replaced);
+    if (!replaced.isEmpty() && replacedWindows.isPresent() && CodecRules.hasReplacedWindows()) {
+      context.getState(replacedWindows.get()).put(merged.endMs(), replaced);
     }
     updateWindow(merged, total, /* isNew= */ true, context);
   }
 
   private List<Window> takeReplacedWindows(long endMs, KeyedContext<?, ?> context) {
-    if (replacedWindows == null || !CodecRules.hasReplacedWindows()) {
+    if (replacedWindows.isEmpty() || !CodecRules.hasReplacedWindows()) {
       return List.of();
     }
-    SortedMapState<Long, List<Window>> state = context.getState(replacedWindows);
+    SortedMapState<Long, List<Window>> state = context.getState(replacedWindows.get());
     List<Window> replaced = state.get(endMs);
     if (replaced == null) {
       return List.of();

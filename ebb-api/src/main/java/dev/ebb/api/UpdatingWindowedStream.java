@@ -4,6 +4,7 @@ import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.state.SortedMapState;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
 
@@ -63,9 +64,10 @@ public final class UpdatingWindowedStream<K, T> {
                     "aggregate",
                     codec)),
             isSession
-                ? new SortedMapState.Descriptor<>(
-                    "replaced", Codecs.LONG, WindowUpdate.WINDOWS_CODEC)
-                : null);
+                ? Optional.of(
+                    new SortedMapState.Descriptor<>(
+                        "replaced", Codecs.LONG, WindowUpdate.WINDOWS_CODEC))
+                : Optional.empty());
     KeyedStream<K, T> stream = windowed.stream;
     return stream.process(
         name, function, WindowUpdate.createCodec(stream.getKeyType().codec(), codec, isSession));

@@ -88,6 +88,9 @@ public final class Main {
     // A restarted node may have a new address. The JVM would keep the old one for 30 s.
     Security.setProperty("networkaddress.cache.ttl", "1");
     Security.setProperty("networkaddress.cache.negative.ttl", "1");
+    // During an outage of DNS, the clients of Raft, the store and the connectors keep the last one.
+    Security.setProperty(
+        "networkaddress.cache.stale.ttl", Long.toString(Duration.ofDays(365).toSeconds()));
     FeatureLevel.resetToMin();
     System.exit(runCommand(List.of(arguments)));
   }

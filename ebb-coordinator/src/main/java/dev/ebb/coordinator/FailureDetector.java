@@ -269,13 +269,12 @@ final class FailureDetector implements AutoCloseable {
       return;
     }
     Liveness node = getLiveness(incarnation);
-    long startNanos = loop.getNanoTime();
     var listener =
         new EchoProbe.Listener() {
           @Override
           public void onAnswer(Incarnation responder) {
             if (!responder.equals(incarnation)) {
-              onClose(/* isHostUnreachable= */ false);
+              fenceNode(incarnation, "another incarnation has its address");
             } else if (!node.isDisconnected) {
               node.probeDeadlineMs = Long.MAX_VALUE;
               node.cancelProbes();
@@ -284,9 +283,8 @@ final class FailureDetector implements AutoCloseable {
           }
 
           @Override
-          public void onClose(boolean isHostUnreachable) {
-            // A later failure may be a connect timeout, which a pause of either node can cause.
-            if (loop.getNanoTime() - startNanos < Duration.ofMillis(PROBE_TIMEOUT_MS).toNanos()) {
+          public void onClose(boolean isRefused) {
+            if (isRefused) {
               fenceNode(incarnation, "its process has ended");
             }
           }

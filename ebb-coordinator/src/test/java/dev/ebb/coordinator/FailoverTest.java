@@ -44,6 +44,17 @@ class FailoverTest {
   }
 
   @Test
+  void probeThatFailsWithoutARefusalFencesNobody() {
+    var _ = cluster.getMachine(cluster.getStatus().leaderId()).failLookups();
+    for (int round = 0; round < 8; round++) {
+      IntStream.of(3, 4, 5).forEach(id -> cluster.getMachine(id).resetConnections());
+      cluster.runForMillis(1000);
+    }
+
+    assertThat(IntStream.of(3, 4, 5)).noneMatch(id -> cluster.getNode(id).isFenced);
+  }
+
+  @Test
   void rejoinGivesTheTasksBackToTheSameNode() {
     List<TaskId> tasks = listTasks(5);
     cluster.restartNode(5);

@@ -23,13 +23,15 @@ public sealed interface RecoveryMessage {
    * @param recoverableEndIndexes for each of them, {@code SegmentIndex.Scan.recoverableEndIndex}
    * @param copiedNumbers the segments whose file a {@link Copy} created, or is known to be old
    * @param damagedNumbers the segments in which a read has found a corrupt entry
+   * @param unrestartedTokens those of the incarnations since the replica has last read its disk
    */
   record Sealed(
       Incarnation replica,
       Map<Long, Segment.Extent> extents,
       Map<Long, Long> recoverableEndIndexes,
       List<Long> copiedNumbers,
-      List<Long> damagedNumbers)
+      List<Long> damagedNumbers,
+      @Since(Revision.V6) List<Long> unrestartedTokens)
       implements RecoveryMessage {
     /** Omits a copy, which may be unfinished and so says nothing about the segment's end. */
     public Segment.@Nullable Extent findOriginalExtent(long number) {

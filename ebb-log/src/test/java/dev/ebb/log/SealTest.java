@@ -260,6 +260,31 @@ class SealTest {
   }
 
   @Test
+  void sealsWithoutAnAbsentReplicaIfTheOthersHaveOnlyRejoined() {
+    waitForRecordedEnd();
+    for (TestCluster.Node node : List.of(firstPeer, secondPeer)) {
+      node.rejoin();
+      node.rejoin();
+    }
+    writerNode.crashAndFence();
+
+    cluster.assertAcknowledgedEntriesAreReadable(writer);
+  }
+
+  @Test
+  void waitsForAnAbsentReplicaIfTheOthersHaveRestartedBeforeTheyRejoined() {
+    waitForRecordedEnd();
+    List<TestCluster.Node> peers = List.of(firstPeer, secondPeer);
+    peers.forEach(TestCluster.Node::crash);
+    writerNode.crashAndFence();
+    peers.forEach(TestCluster.Node::start);
+    peers.forEach(TestCluster.Node::rejoin);
+    cluster.runForMs(30_000);
+
+    assertThat(cluster.getLog(writer).isSealed()).isFalse();
+  }
+
+  @Test
   void waitsWhenAllDisksAreEmpty() {
     for (TestCluster.Node node : cluster.nodes) {
       node.crash();

@@ -141,6 +141,7 @@ public final class TestCluster {
     public final Machine machine;
     private final boolean isWorker;
     private final boolean isPreemptible;
+    private LogReplica replica;
     Incarnation incarnation;
     TestWriter writer;
     boolean isRunning;
@@ -158,13 +159,25 @@ public final class TestCluster {
 
     public void start() {
       incarnation = new Incarnation(id, simulation.getRandom().nextLong());
-      var replica =
+      replica =
           new LogReplica(
               machine.createLoop(),
               machine.getNetwork(),
               getDisk(),
               machine.getDisk("memory"),
               incarnation);
+      joinCluster();
+    }
+
+    /** Joins as a new incarnation, without a restart of the process. */
+    void rejoin() {
+      incarnation = new Incarnation(id, simulation.getRandom().nextLong());
+      replica.stopServing();
+      replica.serveIncarnation(incarnation);
+      joinCluster();
+    }
+
+    private void joinCluster() {
       metadata.join(incarnation, machine.getNetwork().getAddress(), isWorker, isPreemptible);
       replica.startCollection(machine.getLoop(), metadata.createClient(machine.getLoop()));
       isRunning = true;

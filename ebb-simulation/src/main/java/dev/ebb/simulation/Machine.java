@@ -122,6 +122,11 @@ public final class Machine {
     onCrashDuringSync = crash;
   }
 
+  /** Makes this process's new connections fail at once and without a refusal, as without DNS. */
+  public Cancellable failLookups() {
+    return network.failLookups();
+  }
+
   /** Breaks a random subset of the connections to other machines. */
   public void resetConnections() {
     network.interruptConnections();

@@ -18,6 +18,7 @@ final class SimulatedConnection<M> implements Connection<M>, Pipe.Reader {
   private final Pipe inbound;
   private final Pipe outbound;
   private boolean isOpen = true;
+  private boolean isRefused;
 
   SimulatedConnection(
       SimulatedNetwork network,
@@ -57,6 +58,15 @@ final class SimulatedConnection<M> implements Connection<M>, Pipe.Reader {
   @Override
   public boolean isOpen() {
     return isOpen;
+  }
+
+  @Override
+  public boolean isRefused() {
+    return isRefused;
+  }
+
+  void markRefused() {
+    isRefused = true;
   }
 
   @Override

@@ -34,6 +34,7 @@ final class SimulatedNetwork implements Network {
 
   private Traffic traffic = new Traffic(0, 0);
   private boolean isCrashed;
+  private boolean failsLookups;
 
   SimulatedNetwork(String host, Fabric fabric, RandomGenerator random) {
     address = new Address(host, PORT);
@@ -73,6 +74,10 @@ final class SimulatedNetwork implements Network {
       connection.close();
       return connection;
     }
+    if (failsLookups && !target.equals(address)) {
+      loop.execute(connection::fail);
+      return connection;
+    }
     var handshake = new CompletableFuture<Boolean>();
     Cancellable timeout =
         loop.schedule(
@@ -90,6 +95,7 @@ final class SimulatedNetwork implements Network {
                 timeout.cancel();
                 SimulatedNetwork server = fabric.findNetwork(target.host());
                 if (server == null || !server.accept(target, protocol, toServer, toClient)) {
+                  connection.markRefused();
                   toClient.close();
                 }
               }
@@ -114,6 +120,11 @@ final class SimulatedNetwork implements Network {
     for (SimulatedConnection<?> connection : List.copyOf(connections.keySet())) {
       connection.reset(random);
     }
+  }
+
+  Cancellable failLookups() {
+    failsLookups = true;
+    return () -> failsLookups = false;
   }
 
   /** Breaks about half of the connections to other hosts. */

@@ -58,6 +58,10 @@ final class Node {
   /** The latest incarnation's session. Only {@code controlLoop} uses it. */
   private @Nullable ControlPlane controlPlane;
 
+  /** Only {@code replicaLoop} uses it. */
+  private @Nullable LogReplica latestReplica;
+
+  private volatile boolean hasDiskFailed;
   private volatile boolean isLeaving;
 
   Node(
@@ -110,9 +114,7 @@ final class Node {
     }
     var self = new Incarnation(options.getNodeId(), new SecureRandom().nextLong());
     LogReplica replica =
-        CompletableFuture.supplyAsync(
-                () -> new LogReplica(replicaLoop, network, logDisk, memory, self), replicaLoop)
-            .join();
+        CompletableFuture.supplyAsync(() -> startReplica(self), replicaLoop).join();
     var stopped = new CompletableFuture<Void>();
     controlLoop.whenComplete(
         CoordinatorClient.join(
@@ -133,7 +135,7 @@ final class Node {
     } else {
       Objects.requireNonNull(bootstrapGateway).stopServing();
     }
-    CompletableFuture.runAsync(replica::close, replicaLoop).join();
+    CompletableFuture.runAsync(replica::stopServing, replicaLoop).join();
     LOG.info("{} is fenced, and will join again", self);
     diskWatchdog.waitUntilResponsive();
   }
@@ -167,6 +169,21 @@ final class Node {
         () -> diskWatchdog.findProblem().or(this::findMembershipProblem), controlLoop);
   }
 
+  /** A disk that has hung may have been replaced, so its files are then opened again. */
+  private LogReplica startReplica(Incarnation self) {
+    LogReplica previous = latestReplica;
+    if (previous != null && !hasDiskFailed) {
+      previous.serveIncarnation(self);
+      return previous;
+    }
+    if (previous != null) {
+      previous.close();
+    }
+    hasDiskFailed = false;
+    latestReplica = new LogReplica(replicaLoop, network, logDisk, memory, self);
+    return latestReplica;
+  }
+
   private Optional<String> findMembershipProblem() {
     return switch (controlPlane == null ? Member.Status.FENCED : controlPlane.getSelf().status()) {
       case ACTIVE, STANDBY -> Optional.empty();
@@ -182,6 +199,7 @@ final class Node {
   }
 
   private void requestFencing() {
+    hasDiskFailed = true;
     if (controlPlane != null) {
       var _ =
           controlPlane.submit(

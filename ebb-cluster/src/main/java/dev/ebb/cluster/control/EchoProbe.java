@@ -19,8 +19,10 @@ public final class EchoProbe implements Cancellable {
   public interface Listener {
     void onAnswer(Incarnation responder);
 
-    /** Reports that the connection was refused or closed, or has timed out while opening. */
-    default void onClose(boolean isHostUnreachable) {}
+    /**
+     * Reports that the connection has closed or failed to open. See {@link Connection#isRefused}.
+     */
+    default void onClose(boolean isRefused) {}
   }
 
   /** Below the 200 ms that Linux takes to retransmit a packet. */
@@ -47,7 +49,7 @@ public final class EchoProbe implements Cancellable {
 
               @Override
               public void onClose(Connection<EchoMessage> source) {
-                listener.onClose(source.isHostUnreachable());
+                listener.onClose(source.isRefused());
               }
             });
     sendRequest();

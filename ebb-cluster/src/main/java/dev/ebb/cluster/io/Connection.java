@@ -13,8 +13,11 @@ public interface Connection<M> {
 
   boolean isOpen();
 
-  /** Returns whether the connection has failed to open without a refusal by the peer's host. */
-  default boolean isHostUnreachable() {
+  /**
+   * Returns whether the peer's host has answered that nothing listens on the port. No other failure
+   * proves that a process has ended.
+   */
+  default boolean isRefused() {
     return false;
   }
 

@@ -20,8 +20,8 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.UnknownHostException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -57,6 +57,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
       new ConcurrentHashMap<>();
 
   private final VersionMismatches mismatches = new VersionMismatches();
+  private final HostResolver resolver = new HostResolver(InetAddress::getByName);
   private final FrameBudget frameBudget = new FrameBudget();
   private final NodeCredentials credentials;
   private final UnauthenticatedChannels unauthenticatedChannels;
@@ -140,8 +141,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
             frameBudget,
             mismatches);
     loop.whenComplete(
-        // Resolving a host name blocks.
-        loop.offload(() -> new InetSocketAddress(target.host(), target.port())),
+        resolver.resolveAddress(target, loop),
         resolved -> openSocket(resolved, connection),
         connection::failToOpen);
     return connection;
@@ -175,10 +175,6 @@ public final class NettyNetwork implements Network, AutoCloseable {
   }
 
   private void openSocket(InetSocketAddress target, SocketConnection<?> connection) {
-    if (target.isUnresolved()) {
-      connection.failToOpen(new UnknownHostException(target.getHostString()));
-      return;
-    }
     if (!connection.isOpen() && connection.getQueuedBytes() == 0) {
       connection.abort();
       return;

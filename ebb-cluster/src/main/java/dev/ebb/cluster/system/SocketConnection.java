@@ -10,7 +10,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
-import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.IoEventLoop;
 import java.net.ConnectException;
 import java.time.Duration;
@@ -18,11 +17,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** One end of a TCP connection to another node. */
 @SuppressWarnings("FutureReturnValueIgnored") // Every failure ends in the channel's close future.
 final class SocketConnection<M> extends AbstractConnection<M> {
+  /** A local firewall or a lack of ports gives the same class of exception. 111 is ECONNREFUSED. */
+  private static final Pattern REFUSAL = Pattern.compile("error\\(-111\\)|Connection refused");
+
   /** How long a closed connection keeps trying to write its last messages. */
   static final Duration LINGER_TIMEOUT = Duration.ofSeconds(1);
 
@@ -34,7 +37,7 @@ final class SocketConnection<M> extends AbstractConnection<M> {
   private final VersionMismatches mismatches;
   private final List<ByteBuf> unflushedFrames = new ArrayList<>();
   private @Nullable Channel channel;
-  private volatile boolean isHostUnreachable;
+  private volatile boolean isRefused;
 
   /** Until the peer is authenticated, this takes its frames, and messages wait in memory. */
   private @Nullable Predicate<byte[]> pendingHandshake;
@@ -81,14 +84,15 @@ final class SocketConnection<M> extends AbstractConnection<M> {
 
   /** Aborts a connection that could not be opened, for the reason {@code cause}. */
   void failToOpen(Throwable cause) {
-    isHostUnreachable =
-        !(cause instanceof ConnectException) || cause instanceof ConnectTimeoutException;
+    isRefused =
+        cause instanceof ConnectException
+            && REFUSAL.matcher(String.valueOf(cause.getMessage())).find();
     abort();
   }
 
   @Override
-  public boolean isHostUnreachable() {
-    return isHostUnreachable;
+  public boolean isRefused() {
+    return isRefused;
   }
 
   /** Gives up on the peer, and on the messages that wait for it. */

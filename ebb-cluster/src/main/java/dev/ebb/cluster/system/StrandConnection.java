@@ -49,8 +49,8 @@ final class StrandConnection<M> extends AbstractConnection<M> implements Receive
   }
 
   @Override
-  public boolean isHostUnreachable() {
-    return Objects.requireNonNull(transport).isHostUnreachable();
+  public boolean isRefused() {
+    return Objects.requireNonNull(transport).isRefused();
   }
 
   @Override

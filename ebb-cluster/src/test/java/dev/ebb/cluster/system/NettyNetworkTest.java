@@ -191,15 +191,15 @@ class NettyNetworkTest {
 
   /** The malformed host fails to resolve without a lookup. */
   @ParameterizedTest
-  @CsvSource({"127.0.0.1, false", "[malformed, true"})
-  void tellsAnUnreachableHostFromARefusal(String host, boolean isUnreachable) throws Exception {
+  @CsvSource({"127.0.0.1, true", "[malformed, false"})
+  void tellsAnUnreachableHostFromARefusal(String host, boolean isRefused) throws Exception {
     acceptLoop.close();
     var address = new Address(host, server.getAddress().port());
 
     Connection<Bytes> connection = connectAndSend(client, address, ECHO, List.of(Bytes.EMPTY));
 
     assertThat(takeEvent()).isEqualTo(CLOSED);
-    assertThat(connection.isHostUnreachable()).isEqualTo(isUnreachable);
+    assertThat(connection.isRefused()).isEqualTo(isRefused);
   }
 
   @ParameterizedTest

@@ -25,6 +25,7 @@ final class LeaderWatch implements Receiver<ProbeMessage>, AutoCloseable {
   private Connection<ProbeMessage> connection;
   private boolean isAwaitingAnswer = true;
   private boolean hasAnswer;
+  private boolean needsConnection;
 
   LeaderWatch(EventLoop loop, Network network, Address leader, Runnable onLeaderExited) {
     this.loop = loop;
@@ -46,8 +47,10 @@ final class LeaderWatch implements Receiver<ProbeMessage>, AutoCloseable {
     if (hasAnswer) {
       hasAnswer = false;
       connection = sendQuery();
-    } else {
+    } else if (source.isRefused()) {
       onLeaderExited.run();
+    } else {
+      needsConnection = true;
     }
   }
 
@@ -58,7 +61,10 @@ final class LeaderWatch implements Receiver<ProbeMessage>, AutoCloseable {
   }
 
   private void repeatQuery() {
-    if (!isAwaitingAnswer) {
+    if (needsConnection) {
+      needsConnection = false;
+      connection = sendQuery();
+    } else if (!isAwaitingAnswer) {
       isAwaitingAnswer = true;
       connection.send(new ProbeMessage.Query());
     }

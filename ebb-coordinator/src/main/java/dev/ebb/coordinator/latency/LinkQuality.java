@@ -54,7 +54,7 @@ final class LinkQuality implements EchoProbe.Listener, Cancellable {
   }
 
   @Override
-  public void onClose(boolean isHostUnreachable) {
+  public void onClose(boolean isRefused) {
     timer.cancel();
     timer = loop.schedule(RECONNECT_DELAY, () -> probe = startProbe());
   }

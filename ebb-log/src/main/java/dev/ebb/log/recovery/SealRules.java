@@ -39,7 +39,7 @@ final class SealRules {
         if (extent != null) {
           // A damaged copy, like a restarted one, gives only a lower bound.
           boolean isComplete =
-              response.replica().equals(replica)
+              response.unrestartedTokens().contains(replica.token())
                   && !response.damagedNumbers().contains(segment.number());
           (isComplete ? unrestarted : restarted).add(extent);
         }

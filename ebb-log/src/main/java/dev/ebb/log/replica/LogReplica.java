@@ -11,6 +11,8 @@ import dev.ebb.log.AppendMessage;
 import dev.ebb.log.RecoveryMessage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,13 +20,19 @@ import org.jspecify.annotations.Nullable;
  * so it starts before the node joins. Give it a loop that runs no user code.
  */
 public final class LogReplica implements AutoCloseable {
+  private static final int MAX_INCARNATION_COUNT = 64;
+
   private final EventLoop loop;
   private final SegmentTable segments;
-  private final Cancellable appendListener;
-  private final Cancellable recoveryListener;
-  private final Cancellable echoListener;
+  private final Network network;
+  private final SegmentStore store;
+  private final IncarnationFiles incarnations;
+  private final List<Cancellable> listeners = new ArrayList<>();
+
+  /** Those that this replica has served. It has not read its files again between them. */
+  private final List<Long> incarnationTokens = new ArrayList<>();
+
   private @Nullable SegmentCollector collector;
-  private boolean isClosed;
 
   /** Starts a replica that cannot notice an old disk. */
   public LogReplica(EventLoop loop, Network network, Disk disk, Incarnation self) {
@@ -40,23 +48,48 @@ public final class LogReplica implements AutoCloseable {
   public LogReplica(
       EventLoop loop, Network network, Disk disk, @Nullable Disk memory, Incarnation self) {
     this.loop = loop;
-    var store = new SegmentStore(disk, memory);
+    this.network = network;
+    store = new SegmentStore(disk, memory);
     try {
       segments = new SegmentTable(loop, store);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot load the log segments of " + self.node(), e);
     }
-    var incarnations = new IncarnationFiles(disk);
+    incarnations = new IncarnationFiles(disk);
+    serveIncarnation(self);
+  }
+
+  /**
+   * Serves as {@code self}, after {@link #stopServing}. A seal still trusts the segments of the
+   * earlier incarnations, since their extents have stayed in memory. Call it on the replica's loop.
+   */
+  public void serveIncarnation(Incarnation self) {
     incarnations.addIncarnation(self);
-    appendListener =
+    incarnationTokens.add(self.token());
+    if (incarnationTokens.size() > MAX_INCARNATION_COUNT) {
+      incarnationTokens.removeFirst();
+    }
+    listeners.add(
         network.listen(
-            AppendMessage.PROTOCOL, loop, new AppendService(loop, store, segments, self));
-    recoveryListener =
+            AppendMessage.PROTOCOL, loop, new AppendService(loop, store, segments, self)));
+    listeners.add(
         network.listen(
             RecoveryMessage.PROTOCOL,
             loop,
-            new RecoveryService(loop, network, segments, incarnations, self));
-    echoListener = EchoServer.listen(loop, network, self);
+            new RecoveryService(
+                loop, network, segments, incarnations, self, List.copyOf(incarnationTokens))));
+    listeners.add(EchoServer.listen(loop, network, self));
+  }
+
+  /** Ends the current incarnation, and its appends. Call it on the replica's loop. */
+  public void stopServing() {
+    listeners.forEach(Cancellable::cancel);
+    listeners.clear();
+    if (collector != null) {
+      collector.close();
+      collector = null;
+    }
+    segments.sealAll();
   }
 
   /**
@@ -66,7 +99,7 @@ public final class LogReplica implements AutoCloseable {
   public void startCollection(EventLoop metadataLoop, MetadataClient metadata) {
     loop.execute(
         () -> {
-          if (!isClosed && collector == null) {
+          if (!listeners.isEmpty() && collector == null) {
             collector = new SegmentCollector(loop, segments, metadataLoop, metadata);
           }
         });
@@ -75,13 +108,7 @@ public final class LogReplica implements AutoCloseable {
   /** Stops serving and closes the files. Call it on the replica's loop. */
   @Override
   public void close() {
-    isClosed = true;
-    appendListener.cancel();
-    recoveryListener.cancel();
-    echoListener.cancel();
-    if (collector != null) {
-      collector.close();
-    }
+    stopServing();
     segments.close();
   }
 }

@@ -12,6 +12,7 @@ import dev.ebb.log.SegmentId;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -25,18 +26,21 @@ final class RecoveryService implements Receiver<RecoveryMessage> {
   private final SegmentTable segments;
   private final IncarnationFiles incarnations;
   private final Incarnation self;
+  private final List<Long> unrestartedTokens;
 
   RecoveryService(
       EventLoop loop,
       Network network,
       SegmentTable segments,
       IncarnationFiles incarnations,
-      Incarnation self) {
+      Incarnation self,
+      List<Long> unrestartedTokens) {
     this.loop = loop;
     this.network = network;
     this.segments = segments;
     this.incarnations = incarnations;
     this.self = self;
+    this.unrestartedTokens = unrestartedTokens;
   }
 
   @Override
@@ -93,7 +97,12 @@ final class RecoveryService implements Receiver<RecoveryMessage> {
         .thenApply(
             _ ->
                 new RecoveryMessage.Sealed(
-                    self, extents, recoverableEndIndexes, copiedNumbers, damagedNumbers));
+                    self,
+                    extents,
+                    recoverableEndIndexes,
+                    copiedNumbers,
+                    damagedNumbers,
+                    unrestartedTokens));
   }
 
   private CompletableFuture<RecoveryMessage> listSegments() {

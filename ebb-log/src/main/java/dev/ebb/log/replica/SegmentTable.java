@@ -63,6 +63,10 @@ final class SegmentTable implements AutoCloseable {
         .thenApply(this::addSegment);
   }
 
+  void sealAll() {
+    segments.values().forEach(StoredSegment::seal);
+  }
+
   /** Deletes a segment, unless disk work on it is in progress. */
   void deleteIfIdle(SegmentId id) {
     StoredSegment segment = segments.get(id);

@@ -89,9 +89,9 @@ final class FailedOwners implements PreviousOwners {
           public void onAnswer(Incarnation responder) {}
 
           @Override
-          public void onClose(boolean isHostUnreachable) {
-            // TCP keeps an established connection open when a router reports that.
-            if (!isHostUnreachable) {
+          public void onClose(boolean isRefused) {
+            // TCP keeps an established connection open when a router reports an unreachable host.
+            if (isRefused) {
               refusingNodes.add(member.getNodeId());
             }
           }

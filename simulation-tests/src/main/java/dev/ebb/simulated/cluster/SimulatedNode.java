@@ -157,7 +157,7 @@ public final class SimulatedNode {
       versions =
           isWorker ? cluster.loadVersions(machine.getLoop(), id.value() % 2 == 0 ? 2 : 1) : null;
       EventLoop replicaLoop = machine.createLoop();
-      replicaLoop.execute(() -> startIncarnation(replicaLoop));
+      replicaLoop.execute(() -> startReplica(replicaLoop));
     }
   }
 
@@ -247,18 +247,30 @@ public final class SimulatedNode {
         started -> coordinator = started);
   }
 
-  private void startIncarnation(EventLoop replicaLoop) {
+  private void startReplica(EventLoop replicaLoop) {
+    Incarnation incarnation = createIncarnation();
+    var replica =
+        new LogReplica(
+            replicaLoop, machine.getNetwork(), getLogDisk(), getMemoryDisk(), incarnation);
+    joinCluster(incarnation, replica, replicaLoop);
+  }
+
+  private Incarnation createIncarnation() {
+    return new Incarnation(id, machine.getLoop().getRandom().nextLong());
+  }
+
+  private void joinCluster(Incarnation incarnation, LogReplica replica, EventLoop replicaLoop) {
     EventLoop loop = machine.getLoop();
     Network network = machine.getNetwork();
-    var incarnation = new Incarnation(id, loop.getRandom().nextLong());
-    var replica = new LogReplica(replicaLoop, network, getLogDisk(), getMemoryDisk(), incarnation);
     Runnable rejoin =
         () ->
             replicaLoop.schedule(
                 REJOIN_DELAY,
                 () -> {
-                  replica.close();
-                  startIncarnation(replicaLoop);
+                  replica.stopServing();
+                  Incarnation next = createIncarnation();
+                  replica.serveIncarnation(next);
+                  joinCluster(next, replica, replicaLoop);
                 });
     loop.whenComplete(
         CoordinatorClient.join(
