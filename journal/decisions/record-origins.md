@@ -17,4 +17,4 @@ Only the paths to a `mapAsync` stage do so.
 - I first wanted the content in every key. But a record that a stateless stage stamps with the time would then lose its key.
 - The origin is in no checksum. Otherwise a record that never left its chain would have had to encode alike in a replay.
 - I first let a timer, a window and a `combine` start new origins, since their outputs depend on the restored cluster's time. But most do not, and [they now keep origins](../bugs/backup/idempotency-keys-of-deferred-outputs.md).
-- The records that wait for a table's load or for postponed timers lose their origins. Their stored form has no room for one.
+- The records that wait for a table's load or for postponed timers first lost their origins, and [now keep them](../bugs/backup/idempotency-keys-of-deferred-outputs.md#what-that-left).

@@ -15,7 +15,20 @@
 
 **Test.** `IdempotencyKeyTest`.
 
-**Limits.** If several records that are in flight at the cut open one window, the first to arrive names it. A timer from before level 5, or of a version in the legacy form, has no origin. Groups of other records are other calls.
+**Limits.** A timer from before level 5, or of a version in the legacy form, has no origin. Groups of other records are other calls.
 
-`keepsKeyOfWindowThatSeveralRecordsInFlightOpen` is expected to fail. The sum of all setters' origins would not depend on their order, but a window sets its timer only for its first record.
-Adding each record's origin would cost a write per record, and give another key whenever a producer repeats one of the window's records after the restore. That was not built. The waits for a table or for overdue timers have no test.
+## What that left
+
+| Form | Cause | Fix |
+| --- | --- | --- |
+| Several records in flight open one window, or set one timer | The first to arrive named it. | The timer keeps the earliest origin. An origin now starts with its block's time, and a window offers each record's origin to its timer. A session's timer passes its origin on when it moves. |
+| A record waits for a table's load, or for overdue timers | Its stored form had no origin. | The origin is a header of that form. A record that has none yet gets one when it is stored. |
+
+| Rejected for the first | Reason |
+| --- | --- |
+| The sum of all origins, or the smallest hash | A record from after the cut would change the key, and those differ between the two clusters. With the time in front, such a record never wins. |
+| The window's key, end and content, with an id of the cluster's lineage | It needs a further field in each layout, and does nothing for users' timers. |
+
+It costs one more read per record of a window on a path to `mapAsync`, and rarely a write. That was not timed. The outputs of a timer that 0.5.0 has stored get other keys than that release would have given them, which matters only if its backup is restored by a later one.
+
+**Test.** `WindowCallKeysTest`, and `IdempotencyKeyTest`, whose expected failure now passes.

@@ -129,6 +129,18 @@ public record Stage(
     boolean hasUsedMap(String stateName);
   }
 
+  /**
+   * What the engine's {@link KeyedContext} offers a {@link WindowProvider}, so that the idempotency
+   * keys after a window do not depend on the order of its records.
+   */
+  public interface WindowTimerContext {
+    /** Counts the current record among those that have set the existing timer at {@code timeMs}. */
+    void shareTimer(long timeMs);
+
+    /** Deletes the timer at {@code fromMs}, and counts its records for the one at {@code toMs}. */
+    void moveTimer(long fromMs, long toMs);
+  }
+
   /** See {@link Stream#combine}. */
   public record Combine(
       Function<Object, Object> groupSelector, BinaryOperator<Object> merger, Duration maxDelay)

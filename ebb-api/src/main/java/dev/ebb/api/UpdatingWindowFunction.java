@@ -113,6 +113,7 @@ record UpdatingWindowFunction<K, T, A>(
     Window merged = own;
     A total = added;
     var replaced = new ArrayList<Window>();
+    var obsoleteTimersMs = new ArrayList<Long>();
     for (Long endMs = state.getHigherKey(own.startMs());
         endMs != null;
         endMs = state.getHigherKey(endMs)) {
@@ -131,8 +132,11 @@ record UpdatingWindowFunction<K, T, A>(
         replaced.add(new Window(session.first().startMs, endMs));
       }
       if (state.get(endMs - latenessMs) == null) {
-        context.deleteTimer(endMs);
+        obsoleteTimersMs.add(endMs);
       }
+    }
+    for (long timerMs : obsoleteTimersMs) {
+      WindowTimers.moveTimer(context, timerMs, getTimerMs(merged, context));
     }
     if (!replaced.isEmpty() && replacedWindows.isPresent() && CodecRules.hasReplacedWindows()) {
       context.getState(replacedWindows.get()).put(merged.endMs(), replaced);
@@ -160,7 +164,9 @@ record UpdatingWindowFunction<K, T, A>(
         .getState(aggregates)
         .put(window.endMs(), new Pair<>(new Status(window.startMs(), hasEnded), total));
     if (isNew) {
-      context.setTimer(window.endMs() + (hasEnded ? latenessMs : 0));
+      context.setTimer(getTimerMs(window, context));
+    } else if (!hasEnded) {
+      WindowTimers.shareTimer(context, window.endMs());
     }
     if (hasEnded) {
       emitUpdate(window, total, Timing.LATE, context);
@@ -171,6 +177,11 @@ record UpdatingWindowFunction<K, T, A>(
         context.setProcessingTimeTimer(context.getTimeMs() + intervalMs);
       }
     }
+  }
+
+  /** A window that has ended needs only its removal. */
+  private long getTimerMs(Window window, KeyedContext<?, ?> context) {
+    return window.endMs() + (window.endMs() <= context.getWatermarkMs() ? latenessMs : 0);
   }
 
   private void emitUpdate(

@@ -19,6 +19,8 @@ record WindowFunction<K, T, A>(
     BinaryOperator<A> merger,
     MapState.Descriptor<Window, A> aggregates)
     implements EventTimeFunction<K, T, WindowResult<K, A>>, Stage.WindowProvider {
+  private static final long NO_TIMER = Long.MIN_VALUE;
+
   @Override
   public String describeTiming() {
     return "windows " + windows;
@@ -99,6 +101,8 @@ record WindowFunction<K, T, A>(
     state.put(key, previous == null ? added : merger.apply(previous, added));
     if (previous == null) {
       context.setTimer(timerMs);
+    } else {
+      WindowTimers.shareTimer(context, timerMs);
     }
   }
 
@@ -110,6 +114,7 @@ record WindowFunction<K, T, A>(
     MapState<Window, A> state = context.getState(aggregates);
     var merged = new Window(timeMs, timeMs + gapMs);
     A aggregate = mapper.apply(record);
+    long timerMs = NO_TIMER;
     for (Window open : state.getKeys()) {
       if (open.startMs() < merged.endMs() && merged.startMs() < open.endMs()) {
         aggregate = merger.apply(Objects.requireNonNull(state.get(open)), aggregate);
@@ -117,7 +122,11 @@ record WindowFunction<K, T, A>(
             new Window(
                 Math.min(open.startMs(), merged.startMs()), Math.max(open.endMs(), merged.endMs()));
         state.remove(open);
-        context.deleteTimer(open.endMs());
+        WindowTimers.moveTimer(context, open.endMs(), merged.endMs());
+        if (timerMs != NO_TIMER && timerMs != merged.endMs()) {
+          WindowTimers.moveTimer(context, timerMs, merged.endMs());
+        }
+        timerMs = merged.endMs();
       }
     }
     state.put(merged, aggregate);

@@ -126,7 +126,8 @@ final class DeadLetterReplayer {
     }
     if (OrphanedRecords.isHandoff(header)) {
       OrphanedRecords.Handoff handoff = chain.orphans.decodeHandoff(deadLetter);
-      return routeRecord(handoff.edge(), handoff.key(), handoff.record(), header);
+      return routeRecord(
+          handoff.edge(), handoff.key(), handoff.record(), header, /* origin= */ null);
     }
     if (OrphanedRecords.isSourceMessage(header)) {
       getSourceOperator()
@@ -198,11 +199,15 @@ final class DeadLetterReplayer {
     }
     KeyType<Object> keyType = edge.getKeyType();
     Object key = header.key() == null || keyType == null ? null : header.decodeKey(keyType.codec());
-    return routeRecord(edge, key, record, header);
+    return routeRecord(edge, key, record, header, HeldRecords.findOrigin(deadLetter, header));
   }
 
   private @Nullable Object routeRecord(
-      Edge edge, @Nullable Object key, Object record, RedriveHeader header) {
+      Edge edge,
+      @Nullable Object key,
+      Object record,
+      RedriveHeader header,
+      @Nullable RecordOrigin origin) {
     KeyType<Object> keyType = edge.getKeyType();
     Operator target = operatorsByStage.get(edge.target().index());
     var batch = new RecordBatch(1);
@@ -210,7 +215,8 @@ final class DeadLetterReplayer {
         record,
         key == null ? BatchKeys.NO_KEY : chain.getKeys().add(key),
         getPosition(header.id()),
-        edge);
+        edge,
+        origin);
     if (target != null && (keyType == null || (key != null && chain.ownsKey(keyType, key)))) {
       target.addInputs(batch, edge, /* isLastReader= */ true);
       return null;

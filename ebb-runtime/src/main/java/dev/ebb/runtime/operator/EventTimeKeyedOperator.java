@@ -56,7 +56,8 @@ final class EventTimeKeyedOperator extends KeyedOperator {
             chain.getEdge(batch.getEdgeId(index)),
             chain.getKeys().get(batch.getKeyIndex(index)),
             batch.getRecord(index)),
-        Objects.requireNonNull(watermark).getTimeMs());
+        Objects.requireNonNull(watermark).getTimeMs(),
+        findOriginToHold(batch, index));
     return true;
   }
 

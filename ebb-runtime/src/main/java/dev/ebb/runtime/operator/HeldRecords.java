@@ -7,6 +7,7 @@ import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.runtime.keyed.TaskState;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -19,10 +20,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class HeldRecords {
   private static final String TABLE_PREFIX = "held-records/";
+  private static final String ORIGIN_HEADER = "ebb-origin";
 
   /**
-   * {@code watermarkMs} is the stage's watermark at the record's arrival. Only a call has an
-   * origin.
+   * {@code watermarkMs} is the stage's watermark at the record's arrival. Only a call has its
+   * origin here, and another record in its message.
    */
   record Entry(
       long watermarkMs, byte[] message, @Nullable PendingCall call, @Nullable RecordOrigin origin) {
@@ -150,8 +152,30 @@ public final class HeldRecords {
     return bounds == null ? new Bounds(0, 0) : bounds;
   }
 
-  void addRecord(Message replayable, long watermarkMs) {
-    addRecord(replayable, watermarkMs, null, null);
+  /**
+   * Adds a record that awaits timers or a table, and keeps its {@code origin} until its release.
+   */
+  void addRecord(Message replayable, long watermarkMs, @Nullable RecordOrigin origin) {
+    var headers = new ArrayList<>(replayable.headers());
+    if (origin != null) {
+      headers.add(headers.size() - 1, new Message.Header(ORIGIN_HEADER, origin.toBytes()));
+    }
+    addRecord(
+        new Message(replayable.key(), replayable.value(), headers, replayable.timestampMs()),
+        watermarkMs,
+        null,
+        null);
+  }
+
+  /** Returns the origin of a released record, whose own headers may have any name. */
+  static @Nullable RecordOrigin findOrigin(Message released, RedriveHeader header) {
+    return released.headers().stream()
+        .skip(header.removeFailureHeaders(released).headers().size())
+        .filter(each -> each.name().equals(ORIGIN_HEADER))
+        .findAny()
+        .map(Message.Header::value)
+        .map(value -> RecordOrigin.decode(new Decoder(value)))
+        .orElse(null);
   }
 
   void addRecord(

@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs a {@link KeyedProcessFunction} on records and timers. */
 sealed class KeyedOperator extends Operator
-    implements KeyedContext<Object, Object>, Stage.SendTimeContext permits EventTimeKeyedOperator {
+    implements KeyedContext<Object, Object>, Stage.SendTimeContext, Stage.WindowTimerContext
+    permits EventTimeKeyedOperator {
   /** Checkpoints and migrations wait for a block, so timers catch up only this far in one. */
   private static final int MAX_CATCH_UP_CALLS = 100_000;
 
@@ -322,6 +323,20 @@ sealed class KeyedOperator extends Operator
   public void deleteTimer(long timeMs) {
     timers.remove(timeMs);
     timerOrigins.removeOrigin(timeMs, /* isProcessingTime= */ false);
+  }
+
+  @Override
+  public void shareTimer(long timeMs) {
+    storeTimerOrigin(timeMs, /* isProcessingTime= */ false);
+  }
+
+  @Override
+  public void moveTimer(long fromMs, long toMs) {
+    timers.remove(fromMs);
+    RecordOrigin origin = timerOrigins.takeOrigin(fromMs, /* isProcessingTime= */ false);
+    if (origin != null) {
+      timerOrigins.addOrigin(toMs, /* isProcessingTime= */ false, origin);
+    }
   }
 
   @Override

@@ -73,7 +73,7 @@ final class LookupOperator extends Operator {
               chain.findKey(batch.getKeyIndex(index)),
               record);
       heldRecords.activateQueue();
-      heldRecords.addRecord(message, /* watermarkMs= */ 0);
+      heldRecords.addRecord(message, /* watermarkMs= */ 0, findOriginToHold(batch, index));
     }
     return true;
   }

@@ -330,6 +330,15 @@ abstract class Operator implements Context<Object>, CallSite {
     return parent.deriveChild(- ++storedOriginCount);
   }
 
+  /** Returns the origin with which the current input must return after it has been held. */
+  final @Nullable RecordOrigin findOriginToHold(RecordBatch batch, int index) {
+    if (!storesOrigins()) {
+      return null;
+    }
+    RecordOrigin origin = batch.findOrigin(index);
+    return origin != null ? origin : deriveStoredOrigin();
+  }
+
   /** Distinguishes the copies of a record that reach the stage on several inputs. */
   final @Nullable RecordOrigin findInputOrigin(RecordBatch batch, int index) {
     RecordOrigin origin = batch.findOrigin(index);

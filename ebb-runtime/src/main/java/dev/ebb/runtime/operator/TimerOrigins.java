@@ -24,26 +24,37 @@ final class TimerOrigins {
     table = state.getTable("timer-origins/" + stageName);
   }
 
-  /** Keeps the origin that the timer has. The conversion of legacy keys knows no such table. */
+  /**
+   * Keeps the earliest origin of all that set the timer, which depends neither on their order nor
+   * on the records after a backup. The conversion of legacy keys knows no such table.
+   */
   void addOrigin(long timeMs, boolean isProcessingTime, RecordOrigin origin) {
-    if (!keys.getForm().readsStore() && selectEntry(timeMs, isProcessingTime).getRaw() == null) {
+    if (keys.getForm().readsStore()) {
+      return;
+    }
+    RecordOrigin stored = findOrigin(timeMs, isProcessingTime);
+    if (!origin.selectEarlier(stored).equals(stored)) {
       selectEntry(timeMs, isProcessingTime).putRaw(origin.toBytes());
     }
   }
 
   @Nullable RecordOrigin takeOrigin(long timeMs, boolean isProcessingTime) {
-    byte[] stored = table.exists() ? selectEntry(timeMs, isProcessingTime).getRaw() : null;
-    if (stored == null) {
-      return null;
+    RecordOrigin stored = findOrigin(timeMs, isProcessingTime);
+    if (stored != null) {
+      removeOrigin(timeMs, isProcessingTime);
     }
-    removeOrigin(timeMs, isProcessingTime);
-    return RecordOrigin.decode(new Decoder(Bytes.wrap(stored)));
+    return stored;
   }
 
   void removeOrigin(long timeMs, boolean isProcessingTime) {
     if (table.exists()) {
       selectEntry(timeMs, isProcessingTime).remove();
     }
+  }
+
+  private @Nullable RecordOrigin findOrigin(long timeMs, boolean isProcessingTime) {
+    byte[] stored = table.exists() ? selectEntry(timeMs, isProcessingTime).getRaw() : null;
+    return stored == null ? null : RecordOrigin.decode(new Decoder(Bytes.wrap(stored)));
   }
 
   private TaskState selectEntry(long timeMs, boolean isProcessingTime) {

@@ -14,13 +14,13 @@ import dev.ebb.api.state.ValueState;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two runs stand for a cluster and its restored copy, which admit the same handoffs otherwise. */
 class IdempotencyKeyTest {
@@ -124,9 +124,6 @@ class IdempotencyKeyTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The first record to arrive names the window, and a restore can change their order",
-      withExceptions = AssertionError.class)
   void keepsKeyOfWindowThatSeveralRecordsInFlightOpen() throws Exception {
     assertStableKeys(IdempotencyKeyTest::addWindowTimer, 1, "a", "b");
   }
@@ -153,6 +150,48 @@ class IdempotencyKeyTest {
         "a",
         "b",
         "a");
+  }
+
+  @Test
+  void keepsKeyOfRecordThatWaitsForATable() throws Exception {
+    assertThat(listCallsAfterAddedLookUp(/* overtakesLoad= */ true))
+        .hasSize(1)
+        .isEqualTo(listCallsAfterAddedLookUp(/* overtakesLoad= */ false));
+  }
+
+  private static List<String> listCallsAfterAddedLookUp(boolean overtakesLoad) throws Exception {
+    var calls = new ArrayList<String>();
+    Function<Boolean, Consumer<Pipeline>> versions =
+        hasLookUp ->
+            pipeline -> {
+              Stream<String> words =
+                  SingleTask.readWords(pipeline).startNewChain().filter("pass", _ -> true);
+              var table =
+                  pipeline
+                      .readFrom("rows")
+                      .map("parse-row", Format.TEXT::readValue, Codecs.STRING)
+                      .keyBy(row -> row, KeyType.STRING)
+                      .toTable("table", row -> row, Codecs.STRING);
+              addCallStage(
+                  hasLookUp
+                      ? words.<Map<String, String>, String>lookUp(
+                          "find", table, (word, _, context) -> context.emit(word), Codecs.STRING)
+                      : words,
+                  calls);
+            };
+    var tasks = new VersionedTasks(1);
+    tasks.deployVersion(versions.apply(false));
+    tasks.deployVersion(versions.apply(true));
+    tasks.sendTexts(0, "a");
+    assertThat(tasks.handoffs).as("the end of the rows, and the record").hasSize(2);
+    if (overtakesLoad) {
+      tasks.handoffs.add(tasks.handoffs.remove());
+    }
+    tasks.deliverHandoffs();
+    tasks.deployVersion(versions.apply(true));
+    tasks.deliverHandoffs();
+    startCalls(tasks);
+    return calls;
   }
 
   /** All records set the same timer, as those of one window do. */
@@ -192,19 +231,10 @@ class IdempotencyKeyTest {
     var tasks = new VersionedTasks(1);
     Consumer<Pipeline> definition =
         pipeline ->
-            stages
-                .apply(SingleTask.readWords(pipeline).startNewChain().keyBy(_ -> 0, KeyType.INT))
-                .keyBy(_ -> 0L, KeyType.LONG)
-                .mapAsync(
-                    "call",
-                    (word, idempotencyKey) -> {
-                      calls.add(word + " " + idempotencyKey);
-                      return new CompletableFuture<String>();
-                    },
-                    Duration.ofHours(1),
-                    100,
-                    Codecs.STRING)
-                .sinkTo("out", Format.TEXT::toMessage);
+            addCallStage(
+                stages.apply(
+                    SingleTask.readWords(pipeline).startNewChain().keyBy(_ -> 0, KeyType.INT)),
+                calls);
     tasks.deployVersion(definition);
     tasks.sendTexts(0, words);
     if (isRestored) {
@@ -217,6 +247,26 @@ class IdempotencyKeyTest {
       tasks.timeMs += 1000;
     }
     tasks.deliverHandoffs();
+    startCalls(tasks);
+    return calls;
+  }
+
+  private static void addCallStage(Stream<String> words, List<String> calls) {
+    words
+        .keyBy(_ -> 0L, KeyType.LONG)
+        .mapAsync(
+            "call",
+            (word, idempotencyKey) -> {
+              calls.add(word + " " + idempotencyKey);
+              return new CompletableFuture<String>();
+            },
+            Duration.ofHours(1),
+            100,
+            Codecs.STRING)
+        .sinkTo("out", Format.TEXT::toMessage);
+  }
+
+  private static void startCalls(VersionedTasks tasks) throws Exception {
     for (ChainExecutor executor : tasks.executors.values()) {
       for (CallQueue queue : executor.findCallQueues()) {
         for (long index = queue.getFirstIndex(); index < queue.getEndIndex(); index++) {
@@ -224,6 +274,5 @@ class IdempotencyKeyTest {
         }
       }
     }
-    return calls;
   }
 }
