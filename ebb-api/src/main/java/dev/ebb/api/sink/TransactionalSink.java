@@ -2,6 +2,7 @@ package dev.ebb.api.sink;
 
 import java.io.IOException;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedMap;
 
 /**
@@ -39,6 +40,14 @@ public interface TransactionalSink extends Sink {
    */
   default boolean losesOffsetsWithRecords() {
     return true;
+  }
+
+  /**
+   * Returns nothing to have records written at once, in writes whose size adds up to 5 s to the
+   * duration of the smallest one. Ebb calls it once on each worker.
+   */
+  default Optional<WritePolicy> getWritePolicy() {
+    return Optional.empty();
   }
 
   /** Returns once the writer with {@code writerId}, on any worker, can commit nothing further. */

@@ -4,6 +4,7 @@ import dev.ebb.api.sink.RejectedRecordException;
 import dev.ebb.api.sink.SinkBatch;
 import dev.ebb.api.sink.SinkWriter;
 import dev.ebb.api.sink.TransactionalSink;
+import dev.ebb.api.sink.WritePolicy;
 import dev.ebb.cluster.catalog.GroupRecord;
 import dev.ebb.cluster.catalog.SinkCursor;
 import dev.ebb.cluster.control.ConnectorReport.Problem;
@@ -72,6 +73,7 @@ final class SinkLane {
   private long copiedRecords;
   private long skippedRecords;
   private boolean isCalling;
+  private boolean isAwaitingInterval;
   private boolean isCommitScheduled;
   private boolean isVerificationScheduled;
   private boolean isVerificationDue;
@@ -84,7 +86,7 @@ final class SinkLane {
     isTransactional = services.sink() instanceof TransactionalSink;
     advance = new CoalescedAction(loop, this::advanceSession);
     backoff = new Backoff(loop);
-    limit = new WriteLimit(isTransactional);
+    limit = new WriteLimit(isTransactional, services.policy());
   }
 
   void assignPartitions(TopicDescriptor topic, Set<Integer> indexes) {
@@ -164,13 +166,14 @@ final class SinkLane {
         .values()
         .forEach(partition -> Optional.ofNullable(partition.getProblem()).ifPresent(problems::add));
     Duration callDuration = measureCallDuration();
+    Duration timeout = SLOW_CALL_DURATION.plus(limit.getFixedDuration().multipliedBy(2));
     if (problem != null) {
       problems.add(problem);
-    } else if (callDuration.compareTo(SLOW_CALL_DURATION) > 0) {
+    } else if (callDuration.compareTo(timeout) > 0) {
       problems.add(
           new Problem(
               Severity.RETRYING,
-              "the target has not answered within " + SLOW_CALL_DURATION.toSeconds() + " s"));
+              "the target has not answered within " + timeout.toSeconds() + " s"));
     }
     var progress =
         new ConnectorRuntime.Progress(
@@ -225,7 +228,7 @@ final class SinkLane {
     } else if (!isCalling && !backoff.isWaiting()) {
       if (isVerificationDue && services.sink() instanceof TransactionalSink sink) {
         startVerification(current, sink);
-      } else {
+      } else if (!isAwaitingInterval) {
         startWrite(current);
       }
     }
@@ -351,9 +354,11 @@ final class SinkLane {
   }
 
   private Map<SinkPartition, SinkBatch> collectBatches(Set<SinkPartition> claimed) {
-    int partitionCount = Math.max(1, claimed.size() * services.laneCount().getAsInt());
-    int maxBytes = Math.min(MAX_READ_BYTES_PER_PARTITION, MAX_READ_BYTES / partitionCount);
+    int maxBytes = getReadBytes(claimed);
     var batches = new LinkedHashMap<SinkPartition, SinkBatch>();
+    if (services.policy() != null && isAwaitingReads(claimed, maxBytes)) {
+      return batches;
+    }
     limit.beginWrite();
     for (SinkPartition partition : assigned.values()) {
       if (claimed.contains(partition) && partition.pollRecords(maxBytes)) {
@@ -369,9 +374,47 @@ final class SinkLane {
     return batches;
   }
 
+  /** With a policy, the partitions that have records divide its size. */
+  private int getReadBytes(Set<SinkPartition> claimed) {
+    WritePolicy policy = services.policy();
+    if (policy != null) {
+      return Math.ceilDiv(
+          policy.maxBytes(),
+          Math.max(1, (int) claimed.stream().filter(each -> !each.isAtEnd()).count()));
+    }
+    int partitionCount = Math.max(1, claimed.size() * services.laneCount().getAsInt());
+    return Math.min(MAX_READ_BYTES_PER_PARTITION, MAX_READ_BYTES / partitionCount);
+  }
+
+  /**
+   * Starts all reads. A partition whose read ends after a write has begun would wait for the next.
+   */
+  private boolean isAwaitingReads(Set<SinkPartition> claimed, int maxBytes) {
+    List<SinkPartition> readable = assigned.values().stream().filter(claimed::contains).toList();
+    readable.forEach(partition -> partition.pollRecords(maxBytes));
+    return readable.stream().anyMatch(SinkPartition::isReading);
+  }
+
+  private void awaitInterval(Duration elapsed) {
+    WritePolicy policy = services.policy();
+    if (policy != null
+        && policy.interval().compareTo(elapsed) > 0
+        && assigned.values().stream().noneMatch(SinkPartition::hasBacklog)) {
+      isAwaitingInterval = true;
+      loop.schedule(
+          policy.interval().minus(elapsed),
+          () -> {
+            isAwaitingInterval = false;
+            advance.requestRun();
+          });
+    }
+  }
+
   private void finishWrite(Map<SinkPartition, SinkBatch> batches) {
-    limit.recordDuration(Duration.ofNanos(loop.getNanoTime() - callStartNanos));
+    Duration duration = Duration.ofNanos(loop.getNanoTime() - callStartNanos);
+    limit.recordDuration(duration);
     batches.forEach((partition, batch) -> skippedRecords += partition.recordSuccess(batch));
+    awaitInterval(duration);
     copiedRecords += batches.values().stream().mapToInt(batch -> batch.messages().size()).sum();
     backoff.recordSuccess();
     problem = null;

@@ -55,6 +55,11 @@ final class SinkPartition {
   private @Nullable TrialSearch search;
 
   private boolean isTrying;
+  private boolean isReading;
+  private boolean isAtEnd;
+
+  /** The partition's end when {@link #records} were read. */
+  private long readEndOffset;
 
   /** Whether the latest write has failed with an unknown outcome. */
   private boolean hasFailed;
@@ -136,6 +141,8 @@ final class SinkPartition {
     }
     if (wait == null && getNextRecords().isEmpty()) {
       var isCancelled = new AtomicBoolean();
+      isReading = true;
+      isAtEnd = false;
       wait = () -> isCancelled.set(true);
       services
           .outputs()
@@ -147,11 +154,30 @@ final class SinkPartition {
               result -> {
                 if (!isCancelled.get()) {
                   wait = null;
+                  isReading = false;
                   acceptResult(result);
+                  // A write may wait for this read, whatever it has found.
+                  if (services.policy() != null) {
+                    onReadable.run();
+                  }
                 }
               });
     }
     return wait == null && !getNextRecords().isEmpty();
+  }
+
+  boolean isReading() {
+    return isReading && wait != null;
+  }
+
+  /** Returns whether it waits for new records. */
+  boolean isAtEnd() {
+    return isAtEnd && wait != null;
+  }
+
+  /** Returns whether records remain that the partition had at its last read, and can be written. */
+  boolean hasBacklog() {
+    return offset < readEndOffset && retryDelay == null && !isAtEnd();
   }
 
   /** Returns whether the next write must have this partition alone. */
@@ -356,6 +382,7 @@ final class SinkPartition {
           "the records at %s-%d=%d were deleted before they were copied; --allow-loss skips them"
               .formatted(topic.name(), index, offset));
     } else if (fetched.messages().isEmpty()) {
+      isAtEnd = true;
       wait = services.outputs().watchPartition(topic, index, this::endWait);
     } else if (isTrying) {
       getSearch().setRecords(fetched.baseOffset(), List.copyOf(fetched.messages()));
@@ -364,6 +391,7 @@ final class SinkPartition {
       records = List.copyOf(fetched.messages());
       recordsOffset = fetched.baseOffset();
       deletedEndOffset = fetched.startOffset();
+      readEndOffset = fetched.endOffset();
       onReadable.run();
     }
   }

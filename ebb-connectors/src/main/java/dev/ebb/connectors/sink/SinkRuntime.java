@@ -4,6 +4,7 @@ import dev.ebb.api.sink.Sink;
 import dev.ebb.api.sink.SinkContext;
 import dev.ebb.api.sink.SinkFactory;
 import dev.ebb.api.sink.TransactionalSink;
+import dev.ebb.api.sink.WritePolicy;
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.catalog.Connector;
 import dev.ebb.cluster.catalog.ConnectorChange;
@@ -44,6 +45,7 @@ public final class SinkRuntime implements ConnectorRuntime {
   private final ConnectorEnvironment environment;
   private final LoadedSettings settings;
   private final Sink sink;
+  private final @Nullable WritePolicy policy;
   private final Map<Integer, SinkLane> lanes = new HashMap<>();
   private final List<CompletableFuture<Void>> stoppingLanes = new ArrayList<>();
   private Set<Incarnation> liveWorkers = Set.of();
@@ -55,6 +57,10 @@ public final class SinkRuntime implements ConnectorRuntime {
     this.environment = environment;
     this.settings = settings;
     this.sink = sink;
+    policy =
+        sink instanceof TransactionalSink transactional
+            ? transactional.getWritePolicy().orElse(null)
+            : null;
   }
 
   /** Call it with the plugins as the context class loader. */
@@ -173,6 +179,7 @@ public final class SinkRuntime implements ConnectorRuntime {
         control.getClusterId(),
         connector,
         sink,
+        policy,
         this::startCall,
         () -> lanePrefix + writerCount.incrementAndGet(),
         writerId -> !writerId.startsWith(lanePrefix) && isOnLiveWorker(writerId),

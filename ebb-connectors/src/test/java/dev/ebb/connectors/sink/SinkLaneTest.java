@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ebb.api.sink.Sink;
 import dev.ebb.api.sink.TransactionalSink;
+import dev.ebb.api.sink.WritePolicy;
 import dev.ebb.cluster.catalog.Connector;
 import dev.ebb.cluster.catalog.ConnectorChange;
 import dev.ebb.cluster.catalog.ConnectorDefinition;
@@ -54,6 +55,7 @@ class SinkLaneTest {
 
   private final Set<String> killedHosts = new HashSet<>();
   private Kind sinkKind;
+  private WritePolicy policy;
 
   /** Passes before a call of the sink takes effect. */
   private Supplier<Duration> callDelays = () -> Duration.ZERO;
@@ -308,6 +310,34 @@ class SinkLaneTest {
 
     assertThat(target.values).containsExactly("0:0", "0:1", "0:3", "0:4");
     assertThat(worker.takeProgress().skippedRecords()).isOne();
+  }
+
+  @Test
+  void writesOncePerIntervalOfItsPolicyUnlessItIsBehind() {
+    policy = new WritePolicy(WritePolicy.MAX_BYTES, Duration.ofMinutes(1));
+    outputs.maxFetchedRecords = 100;
+    startSink(Kind.COMPARING, false, List.of());
+    startWorker().assignPartitions(ALL_PARTITIONS);
+    simulation.runFor(SETTLING_TIME);
+    for (int second = 0; second < 170; second++) {
+      ALL_PARTITIONS.forEach(partition -> outputs.appendRecords(partition, 1));
+      simulation.runFor(Duration.ofSeconds(1));
+    }
+    assertThat(target.writeSizes).hasSize(3);
+    assertThat(target.values).hasSizeBetween(4 * 120, 4 * 122);
+
+    outputs.appendRecords(0, 1000);
+    simulation.runFor(Duration.ofSeconds(15));
+    verifyTargetIsComplete();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
+  void deliversEachRecordUnderFaultsWithAPolicy(int seed) {
+    policy = new WritePolicy(500, Duration.ofSeconds(2));
+    runFaults(seed % 2 == 0 ? Kind.COMPARING : Kind.FENCING, seed, _ -> {});
+
+    verifyTargetIsComplete();
   }
 
   @ParameterizedTest
@@ -580,6 +610,7 @@ class SinkLaneTest {
         FakeTarget.CLUSTER_ID,
         connector,
         sink,
+        policy,
         calls,
         () -> prefix + ++writerCount,
         writerId -> !writerId.startsWith(prefix) && !killedHosts.contains(writerId.split("/")[0]),

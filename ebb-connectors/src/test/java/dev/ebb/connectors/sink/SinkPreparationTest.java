@@ -281,6 +281,7 @@ class SinkPreparationTest {
             FakeTarget.CLUSTER_ID,
             connector,
             target.createSink(kind),
+            /* policy= */ null,
             loop::offload,
             () -> "writer",
             _ -> false,
