@@ -207,9 +207,13 @@ template:
           - node
           - --config=/etc/ebb/config/ebb.yaml
           - --id=$(EBB_NODE_ID)
-          - --advertise=ebb-worker-$(EBB_NODE_ID).ebb
+          # Ids have no upper limit, and a certificate's wildcard needs the long form of the name.
+          - --advertise=ebb-worker-$(EBB_NODE_ID).ebb.$(NAMESPACE).svc
           - --kubernetes-node=$(MACHINE_NAME)
         env:
+          - name: NAMESPACE
+            valueFrom:
+              fieldRef: {fieldPath: metadata.namespace}
           - name: MACHINE_NAME
             valueFrom:
               fieldRef: {fieldPath: spec.nodeName}

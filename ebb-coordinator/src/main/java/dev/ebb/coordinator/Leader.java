@@ -481,19 +481,9 @@ final class Leader implements Sessions.WorkerListener, AutoCloseable {
 
   private ScalingPolicy createPolicy() {
     return config.createPolicy(
-        state.getFixedWorkerCount(), countRequiredWorkers(), provisioning.getExpectedDelay());
-  }
-
-  /** A log needs two nodes. If every coordinator is a worker, both of them must be workers. */
-  private int countRequiredWorkers() {
-    List<NodeDescriptor> coordinators =
-        state.getMembership().getMembers().stream()
-            .map(Member::descriptor)
-            .filter(NodeDescriptor::isCoordinator)
-            .toList();
-    return !coordinators.isEmpty() && coordinators.stream().allMatch(NodeDescriptor::isWorker)
-        ? 2
-        : 1;
+        state.getFixedWorkerCount(),
+        state.getMembership().countRequiredWorkers(),
+        provisioning.getExpectedDelay());
   }
 
   private static WorkerSlot toWorkerSlot(Member worker, boolean isEvacuated) {

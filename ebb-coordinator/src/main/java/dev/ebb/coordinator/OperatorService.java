@@ -140,6 +140,14 @@ final class OperatorService implements AutoCloseable {
       throw new IllegalArgumentException(
           "the worker count must be from 1 to " + limit + ", but is " + workerCount);
     }
+    int minCount = state.getMembership().getMinWorkerCount();
+    if (workerCount != null && workerCount < minCount) {
+      throw new IllegalArgumentException(
+          ("the worker count must be at least %d, but is %d: a coordinator's worker is never"
+                  + " released, and a log needs two nodes. To need fewer, restart coordinators with"
+                  + " --roles coordinator")
+              .formatted(minCount, workerCount));
+    }
     return new Command.SetWorkerCount(workerCount);
   }
 

@@ -11,6 +11,7 @@ import dev.ebb.coordinator.state.Membership;
 import dev.ebb.planner.Plan;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -25,19 +26,20 @@ final class Scaler {
   /** How long a supervisor has to restart a worker before it is replaced. */
   private static final Duration REJOIN_TIMEOUT = Duration.ofSeconds(10);
 
-  /** How much longer than expected a requested worker may take before it is replaced. */
-  private static final Duration START_TIMEOUT_MARGIN = Duration.ofSeconds(60);
-
   private final EventLoop loop;
   private final ClusterState state;
   private final Membership membership;
   private final Proposer proposer;
   private final Provisioning provisioning;
+  private final StartTimeouts starts;
 
   /** For each allocated node that is not running, the time until which it counts as starting. */
   private final SortedMap<NodeId, Long> joinDeadlines = new TreeMap<>();
 
   private int uncommittedCount;
+
+  /** The workers of the latest plan for which the provisioner had no node. */
+  private int unavailableCount;
 
   Scaler(EventLoop loop, ClusterState state, Proposer proposer, Provisioning provisioning) {
     this.loop = loop;
@@ -45,7 +47,8 @@ final class Scaler {
     this.membership = state.getMembership();
     this.proposer = proposer;
     this.provisioning = provisioning;
-    updateJoinDeadlines(getStartTimeout());
+    starts = new StartTimeouts(loop, provisioning::getExpectedDelay);
+    updateJoinDeadlines(starts.getTimeout());
   }
 
   /** Returns the number of allocated workers that are expected to join. */
@@ -77,7 +80,9 @@ final class Scaler {
       Incarnation worker = drainingWorkers.remove().getIncarnation();
       commit(new Command.SetStatus(worker, Status.ACTIVE), plan.reason());
     }
-    for (NodeId node : provisioning.selectNodes(missingCount)) {
+    List<NodeId> added = provisioning.selectNodes(missingCount);
+    unavailableCount = missingCount - added.size();
+    for (NodeId node : added) {
       commit(new Command.AllocateWorker(node), plan.reason());
     }
   }
@@ -96,10 +101,17 @@ final class Scaler {
   }
 
   List<String> describeWaits() {
-    return listReleaseCandidates().stream()
+    var waits = new ArrayList<String>();
+    listReleaseCandidates().stream()
         .flatMap(node -> state.findReleaseBlocker(node).stream())
-        .map(blocker -> "a release waits: " + blocker)
-        .toList();
+        .forEach(blocker -> waits.add("a release waits: " + blocker));
+    starts.describeWait().ifPresent(waits::add);
+    if (unavailableCount > 0 && state.getFixedWorkerCount() != null) {
+      waits.add(
+          "'ebb scale' lacks nodes for %d of its %d workers; start further nodes"
+              .formatted(unavailableCount, state.getFixedWorkerCount()));
+    }
+    return waits;
   }
 
   private List<NodeId> listReleaseCandidates() {
@@ -122,7 +134,7 @@ final class Scaler {
         _ -> {
           uncommittedCount--;
           if (command instanceof Command.AllocateWorker(NodeId node)) {
-            joinDeadlines.put(node, loop.getNanoTime() + getStartTimeout().toNanos());
+            joinDeadlines.put(node, loop.getNanoTime() + starts.recordRequest(node).toNanos());
           }
           provisioning.reconcile();
         });
@@ -131,6 +143,7 @@ final class Scaler {
   private void updateJoinDeadlines(Duration timeout) {
     var absentNodes = new TreeSet<>(membership.getAllocatedNodes());
     membership.listRunningWorkers().forEach(worker -> absentNodes.remove(worker.getNodeId()));
+    starts.updateStarts(membership.getAllocatedNodes(), absentNodes);
     joinDeadlines.keySet().retainAll(absentNodes);
     for (NodeId node : absentNodes) {
       joinDeadlines.putIfAbsent(node, loop.getNanoTime() + timeout.toNanos());
@@ -140,9 +153,5 @@ final class Scaler {
   private boolean isOverdue(NodeId node) {
     Long deadlineNanos = joinDeadlines.get(node);
     return deadlineNanos != null && loop.getNanoTime() - deadlineNanos >= 0;
-  }
-
-  private Duration getStartTimeout() {
-    return provisioning.getExpectedDelay().plus(START_TIMEOUT_MARGIN);
   }
 }

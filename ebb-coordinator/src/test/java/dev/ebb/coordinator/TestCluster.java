@@ -40,11 +40,15 @@ final class TestCluster {
   /** The next starts succeed without an effect, as for a pod whose machine has failed. */
   int ignoredStartCount;
 
+  /** A release ends a boot. */
+  Duration bootDuration = PROVISIONING_DELAY;
+
   /** The object stores with which coordinators start instead of the cluster's. */
   final Map<Integer, ObjectStore> storesByCoordinator = new TreeMap<>();
 
   private final CoordinatorConfig config;
   private final boolean hasStandbyPool;
+  private final Map<NodeId, Integer> releaseCounts = new TreeMap<>();
   private final Map<Integer, Machine> machines = new TreeMap<>();
   private final Map<Integer, FakeNode> nodes = new TreeMap<>();
   private final Map<Integer, Coordinator> coordinators = new TreeMap<>();
@@ -193,12 +197,14 @@ final class TestCluster {
         return CompletableFuture.completedFuture(null);
       }
       var started = new CompletableFuture<Void>();
+      int releaseCount = releaseCounts.getOrDefault(node, 0);
       getMachine(node.value())
           .getLoop()
           .schedule(
-              PROVISIONING_DELAY,
+              bootDuration,
               () -> {
-                if (!nodes.containsKey(node.value())) {
+                if (releaseCount == releaseCounts.getOrDefault(node, 0)
+                    && !nodes.containsKey(node.value())) {
                   startNode(node.value());
                 }
                 started.complete(null);
@@ -209,7 +215,13 @@ final class TestCluster {
     @Override
     public CompletableFuture<Void> releaseWorker(
         NodeId node, Supplier<CompletableFuture<?>> leadershipCheck) {
-      return leadershipCheck.get().thenRun(() -> stopNode(node.value()));
+      return leadershipCheck
+          .get()
+          .thenRun(
+              () -> {
+                releaseCounts.merge(node, 1, Integer::sum);
+                stopNode(node.value());
+              });
     }
 
     @Override

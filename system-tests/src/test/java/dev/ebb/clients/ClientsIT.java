@@ -115,7 +115,7 @@ class ClientsIT {
                           node.path("id").equals(victim.path("id"))
                               && !node.path("pid").equals(victim.path("pid"))));
       long migrationCount = getStatus().path("migrations").path("completed").asLong();
-      runEbb("scale 1", 0);
+      runEbb("scale 4", 0);
       waitUntil(
           "a migration",
           () -> getStatus().path("migrations").path("completed").asLong() > migrationCount);

@@ -1,7 +1,9 @@
 package dev.ebb.cli.credentials;
 
 import dev.ebb.admin.http.AccessPolicy;
+import dev.ebb.cluster.security.CertificateNames;
 import dev.ebb.cluster.security.NodeCredentials;
+import dev.ebb.cluster.security.Tls;
 import dev.ebb.cluster.system.ConfigurationException;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -52,6 +54,19 @@ public final class CredentialsOption {
               + bindAddress.getHostAddress()
               + " is beyond loopback, so it needs --credentials (see 'ebb credentials create"
               + " --help')");
+    }
+  }
+
+  /**
+   * Throws if clients would refuse the certificate at {@code host}, which other nodes do not check.
+   */
+  public void checkAdvertisedHost(String host) {
+    CertificateNames names = getCredentials().getTls().map(Tls::getCertificateNames).orElse(null);
+    if (names != null && !names.coversHost(host)) {
+      throw new ConfigurationException(
+          ("clients would refuse this node, since its certificate is for %s, and not for '%s';"
+                  + " change --advertise, or use a certificate with that name or a wildcard")
+              .formatted(names.names(), host));
     }
   }
 

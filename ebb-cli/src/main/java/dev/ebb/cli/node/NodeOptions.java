@@ -161,6 +161,7 @@ final class NodeOptions {
       throw new ConfigurationException("--bind " + bindHost + " needs --advertise");
     }
     security.checkBindAddress(resolveBindHost());
+    security.checkAdvertisedHost(getAdvertisedHost());
   }
 
   NodeId getNodeId() {

@@ -15,12 +15,22 @@ import tools.jackson.databind.node.ObjectNode;
  * Runs each worker as a pod made from a PodTemplate. A Deployment or StatefulSet would not do,
  * since it chooses by itself which pod to remove.
  */
-record KubernetesLauncher(KubernetesClient client, String templateName) implements WorkerLauncher {
+final class KubernetesLauncher implements WorkerLauncher {
   private static final String PODS = "pods";
   private static final String CLAIMS = "persistentvolumeclaims";
 
+  private final KubernetesClient client;
+  private final String templateName;
+  private final DisruptionBudget budget;
+
+  KubernetesLauncher(KubernetesClient client, String templateName) {
+    this.client = client;
+    this.templateName = templateName;
+    budget = new DisruptionBudget(client, templateName);
+  }
+
   @Override
-  public void startWorker(NodeId node) throws IOException {
+  public void startWorker(NodeId node) throws IOException, InterruptedException {
     ObjectNode pod = createPod(node);
     List<ObjectNode> claims = extractClaims(pod);
     JsonNode currentPod = createIfAbsent(PODS, pod);
@@ -32,7 +42,7 @@ record KubernetesLauncher(KubernetesClient client, String templateName) implemen
     for (ObjectNode claim : claims) {
       createIfAbsent(CLAIMS, claim);
     }
-    updateBudget();
+    budget.includePod(currentPod.at("/metadata/uid").asString());
   }
 
   @Override
@@ -50,7 +60,7 @@ record KubernetesLauncher(KubernetesClient client, String templateName) implemen
       for (JsonNode claim : currentClaims) {
         deleteObject(CLAIMS, claim);
       }
-      updateBudget();
+      budget.excludePod(getName(pod));
     };
   }
 
@@ -63,10 +73,6 @@ record KubernetesLauncher(KubernetesClient client, String templateName) implemen
       }
     }
     return isTerminating(PODS, pod);
-  }
-
-  private synchronized void updateBudget() throws IOException {
-    new DisruptionBudget(client, templateName).updateMinimum();
   }
 
   private ObjectNode createPod(NodeId node) throws IOException {

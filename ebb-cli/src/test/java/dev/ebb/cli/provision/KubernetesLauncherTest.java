@@ -133,6 +133,29 @@ class KubernetesLauncherTest {
   }
 
   @Test
+  void listsNoPodsForARepeatedStartOrStop() throws Exception {
+    launcher.startWorker(new NodeId(30));
+    long listingCount = countPodListings();
+
+    launcher.startWorker(new NodeId(30));
+    launcher.prepareStop(new NodeId(31)).run();
+
+    assertThat(countPodListings()).isPositive().isEqualTo(listingCount);
+  }
+
+  private static long countPodListings() throws Exception {
+    return server
+        .runKubectl("get", "--raw", "/metrics")
+        .lines()
+        .filter(
+            line ->
+                line.matches(
+                    "apiserver_request_total.*resource=\"pods\",scope=\"namespace\".*verb=\"LIST\".*"))
+        .mapToLong(line -> Long.parseLong(line.substring(line.lastIndexOf(' ') + 1)))
+        .sum();
+  }
+
+  @Test
   void reportsAMissingPermission() throws Exception {
     KubernetesLauncher unauthorized = createLauncher("default");
 

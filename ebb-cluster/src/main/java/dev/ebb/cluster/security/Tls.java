@@ -5,6 +5,7 @@ import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,8 +25,10 @@ public final class Tls {
 
   private final JdkSslContext serverContext;
   private final JdkSslContext clientContext;
+  private final CertificateNames names;
 
-  private Tls(JdkSslContext serverContext, JdkSslContext clientContext) {
+  private Tls(JdkSslContext serverContext, JdkSslContext clientContext, CertificateNames names) {
+    this.names = names;
     this.serverContext = serverContext;
     this.clientContext = clientContext;
   }
@@ -36,7 +39,7 @@ public final class Tls {
         .anyMatch(name -> !Files.notExists(directory.resolve(name)));
   }
 
-  static Tls load(Path directory) throws SSLException {
+  static Tls load(Path directory) throws IOException {
     var server =
         SslContextBuilder.forServer(
             directory.resolve(CERTIFICATE_FILE).toFile(), directory.resolve(KEY_FILE).toFile());
@@ -44,7 +47,10 @@ public final class Tls {
     var client =
         createClientBuilder(directory.resolve(AUTHORITY_FILE))
             .endpointIdentificationAlgorithm(null);
-    return new Tls(buildContext(server), buildContext(client));
+    return new Tls(
+        buildContext(server),
+        buildContext(client),
+        CertificateNames.read(directory.resolve(CERTIFICATE_FILE)));
   }
 
   /** Returns the context of a client that trusts only the authority in {@code directory}. */
@@ -72,6 +78,10 @@ public final class Tls {
     } catch (SSLKeyException failure) {
       throw new UncheckedIOException(failure);
     }
+  }
+
+  public CertificateNames getCertificateNames() {
+    return names;
   }
 
   public void addServerHandler(Channel channel) {

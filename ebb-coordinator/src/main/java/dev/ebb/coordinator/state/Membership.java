@@ -97,6 +97,31 @@ public final class Membership {
         .toList();
   }
 
+  /** A log needs two nodes. If every coordinator is a worker, both of them must be workers. */
+  public int countRequiredWorkers() {
+    List<NodeDescriptor> coordinators =
+        getMembers().stream()
+            .map(Member::descriptor)
+            .filter(NodeDescriptor::isCoordinator)
+            .toList();
+    return !coordinators.isEmpty() && coordinators.stream().allMatch(NodeDescriptor::isWorker)
+        ? 2
+        : 1;
+  }
+
+  /**
+   * Like {@link #countRequiredWorkers}, with the coordinators' workers, which are never released.
+   */
+  public int getMinWorkerCount() {
+    long coordinatorCount =
+        getMembers().stream()
+            .filter(member -> member.descriptor().isCoordinator())
+            .map(Member::getNodeId)
+            .filter(node -> getAllocatedNodes().contains(node) && !isCordoned(node))
+            .count();
+    return Math.max(countRequiredWorkers(), (int) coordinatorCount);
+  }
+
   /** Returns the workers that are paid for: starting, running, or expected to restart. */
   public Set<NodeId> getAllocatedNodes() {
     return Collections.unmodifiableSet(allocatedNodes);

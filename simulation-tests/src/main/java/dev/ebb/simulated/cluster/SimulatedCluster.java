@@ -138,10 +138,14 @@ public final class SimulatedCluster {
     return status.isDone() ? Optional.of(status.join()) : Optional.empty();
   }
 
-  /** Asks the leader for {@code workerCount} workers. The request is lost if there is no leader. */
+  /**
+   * Asks for {@code workerCount} workers, or the least count. The request is lost without a leader.
+   */
   public void scale(int workerCount) {
     LOG.info("Scaling to {} workers", workerCount);
-    trySubmit(new OperatorRequest.Scale(workerCount));
+    trySubmit(
+        new OperatorRequest.Scale(
+            Math.max(workerCount, readMetadata().getMembership().getMinWorkerCount())));
   }
 
   /** Sends {@code request} to the leader, if there is one, and ignores the outcome. */
