@@ -27,6 +27,9 @@ final class StageCalls {
   /** Beyond the capacity, the stage queues as many records as it has started in this long. */
   private static final long QUEUE_DURATION_MS = 500;
 
+  /** So many stored records wait for memory together. */
+  private static final int PREFETCH_COUNT = 32;
+
   private static final class Call {
     final CallQueue.Request request;
     final RunningCall running;
@@ -104,6 +107,9 @@ final class StageCalls {
     }
     nextIndex = Math.max(nextIndex, queue.getFirstIndex());
     for (; nextIndex < queue.getEndIndex() && !isSaturated(); nextIndex++) {
+      if (nextIndex % PREFETCH_COUNT == 0) {
+        queue.prefetchRequests(nextIndex, nextIndex + PREFETCH_COUNT);
+      }
       CallQueue.Request request = queue.findRequest(nextIndex);
       if (request != null) {
         if (request.blockNumber() >= durableEndBlockNumber

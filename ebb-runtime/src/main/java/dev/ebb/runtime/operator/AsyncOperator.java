@@ -19,6 +19,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -100,6 +101,18 @@ final class AsyncOperator extends Operator implements CallQueue {
     PendingCall call = getCall(entry);
     return new Request(
         call.id().blockNumber(), call.keyHash(), entry.message().length, () -> startCall(entry));
+  }
+
+  @Override
+  public void prefetchRequests(long startIndex, long endIndex) {
+    requests.prefetchEntries(LongStream.range(startIndex, Math.min(endIndex, getEndIndex())));
+  }
+
+  @Override
+  void prepareBatch(RecordBatch batch) {
+    if (requests.isActive()) {
+      requests.prefetchEntries(LongStream.range(getEndIndex(), getEndIndex() + batch.size()));
+    }
   }
 
   @Override
@@ -187,7 +200,9 @@ final class AsyncOperator extends Operator implements CallQueue {
     var completions = new ArrayList<Completion>();
     var indexes = new LinkedHashSet<Long>();
     int endIndex = Math.min(results.size(), nextResultIndex + ChainExecutor.BATCH_SIZE);
-    for (Result result : results.subList(nextResultIndex, endIndex)) {
+    List<Result> batch = results.subList(nextResultIndex, endIndex);
+    requests.prefetchEntries(batch.stream().mapToLong(Result::index));
+    for (Result result : batch) {
       // An earlier owner may have logged a result too.
       HeldRecords.Entry entry = requests.findEntry(result.index());
       if (entry != null && indexes.add(result.index())) {

@@ -39,6 +39,9 @@ public interface CallQueue {
    */
   @Nullable Request findRequest(long index);
 
+  /** Hints that {@link #findRequest} will be called for the given range. */
+  default void prefetchRequests(long startIndex, long endIndex) {}
+
   /** Runs user code, on any thread. */
   Bytes encodeResult(Object result);
 }

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 public final class HeldRecords {
   private static final String TABLE_PREFIX = "held-records/";
   private static final String ORIGIN_HEADER = "ebb-origin";
+
+  /** A hint loads an entry's first line, and two more from this offset on. */
+  private static final int PREFETCHED_OFFSET = 64;
 
   /**
    * {@code watermarkMs} is the stage's watermark at the record's arrival. Only a call has its
@@ -196,6 +200,14 @@ public final class HeldRecords {
     return index < getBounds().firstIndex || index >= getBounds().endIndex
         ? null
         : findEntry(state, tableName, index);
+  }
+
+  /** Loads entries, or the slots for new ones, into the CPU's cache. */
+  void prefetchEntries(LongStream indexes) {
+    if (state.getTable(tableName).exists()) {
+      indexes.forEach(index -> selectEntry(state, tableName, index).addPrefetch(PREFETCHED_OFFSET));
+      state.getStore().runPrefetches();
+    }
   }
 
   /** Removes entries that exist. It changes nothing if a read misses. */

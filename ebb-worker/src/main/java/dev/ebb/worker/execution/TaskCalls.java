@@ -27,6 +27,7 @@ public final class TaskCalls implements ControlInputSource {
   private final ExecutorBinding binding;
 
   private final OverdueCallRegistry registry;
+  private final CallThreads threads;
   private final CallDispatcher dispatcher;
   private final AtomicBoolean isAdvanceQueued = new AtomicBoolean();
   private @Nullable Cancellable timeoutTimer;
@@ -39,16 +40,22 @@ public final class TaskCalls implements ControlInputSource {
     binding = executor.getBinding();
     loop = task.loop();
     registry = task.worker().overdueCalls();
+    threads = new CallThreads(loop, this::advance);
     dispatcher =
         new CallDispatcher(
-            this::runOffLoop,
-            this::queueAdvance,
+            threads,
+            this::onCompletion,
             registry.getCalls(task.id()),
             task.worker().limits().getCallBudget());
   }
 
   /** Starts the calls that can start, and collects the results. */
   public void advance() {
+    advanceDispatcher();
+    threads.startRunners();
+  }
+
+  private void advanceDispatcher() {
     List<? extends CallQueue> queues = binding.findCallQueues();
     if (!task.worker().mayCallServices() || queues == null || !task.lifecycle().isRunning()) {
       return;
@@ -111,6 +118,7 @@ public final class TaskCalls implements ControlInputSource {
 
   public void close() {
     dispatcher.cancelCalls();
+    threads.startRunners();
     if (holderPolls != null) {
       holderPolls.close();
     }
@@ -140,14 +148,11 @@ public final class TaskCalls implements ControlInputSource {
     }
   }
 
-  private void runOffLoop(Runnable action) {
-    loop.whenSucceeded(
-        loop.offload(
-            () -> {
-              action.run();
-              return true;
-            }),
-        _ -> {});
+  /** Any thread may call it. */
+  private void onCompletion() {
+    if (!threads.expectsCheck()) {
+      queueAdvance();
+    }
   }
 
   private long getNowMs() {
