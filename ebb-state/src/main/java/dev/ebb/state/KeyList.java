@@ -32,7 +32,7 @@ public final class KeyList {
     return content;
   }
 
-  /** Gives the new key, which must not be empty, the reserved {@code index}. */
+  /** Gives the new key the reserved {@code index}. An empty key counts as none. */
   public void finishKey(int index) {
     offsets[index] = contentEnd;
     lengths[index] = content.getSize() - contentEnd;

@@ -35,6 +35,10 @@ public final class BatchKeys {
   private final int rowTable;
   private final KeyBatch rowBatch;
   private final KeyList rowKeys;
+
+  /** The encodings that {@link #appendCurrentKey} has needed, since a call needs several. */
+  private final KeyList encodedKeys = new KeyList();
+
   private final ValueRows rows;
   private final UseRate rowUses = new UseRate();
   private final Map<Integer, AccessHistory> historiesByTable = new HashMap<>();
@@ -119,6 +123,7 @@ public final class BatchKeys {
       rowUses.addKeys(size);
     }
     rowBatch.clear();
+    encodedKeys.clear();
     batchNumber++;
     previousSize = size > 0 ? size : previousSize;
     keys = EMPTY;
@@ -193,7 +198,20 @@ public final class BatchKeys {
   }
 
   void appendCurrentKey(Encoder storeKey) {
+    if (encodedKeys.hasKey(currentIndex)) {
+      storeKey.writeRaw(
+          encodedKeys.getArray(),
+          encodedKeys.getOffset(currentIndex),
+          encodedKeys.getLength(currentIndex));
+      return;
+    }
+    int start = storeKey.getSize();
     entryCodec.encode(getCurrent(), storeKey);
+    if (!form.readsStore()) {
+      encodedKeys.reserveIndexes(size);
+      encodedKeys.beginKey().writeRaw(storeKey.getArray(), start, storeKey.getSize() - start);
+      encodedKeys.finishKey(currentIndex);
+    }
   }
 
   /** Appends the current key in the form that {@link #decodeWakeupKey} reads. */

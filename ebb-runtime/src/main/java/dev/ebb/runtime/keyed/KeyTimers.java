@@ -1,23 +1,34 @@
 package dev.ebb.runtime.keyed;
 
-import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** A modifiable copy of the timers of one key, small enough for its {@linkplain ValueRows row}. */
+/**
+ * A modifiable copy of the timers of one key, small enough for its {@linkplain ValueRows row}.
+ *
+ * <p>The encoding is {@link #MARKER}, a byte of counts and flags, and varints: the timers, the
+ * wakeups, and any counts of further timers. Each time is relative to the one before it.
+ */
 public final class KeyTimers {
   public static final String TABLE_PREFIX = "timers-";
 
   private static final int CAPACITY = 6;
-
-  /** The encoding starts with the count of timers in this many bits, below {@link #pagedCount}. */
   private static final int COUNT_BITS = 3;
+  private static final int COUNT_MASK = (1 << COUNT_BITS) - 1;
+
+  /** Release 0.5.0 and earlier start with a count of timers in these bits, which is below it. */
+  private static final int MARKER = COUNT_MASK;
+
+  private static final int FURTHER_TIMERS_FLAG = 1 << (2 * COUNT_BITS);
+  private static final int DELAYS_FLAG = FURTHER_TIMERS_FLAG << 1;
+
+  /** An encoding is padded to a multiple of this, so that most changes can overwrite it. */
+  private static final int SIZE_UNIT = 8;
 
   /** A timer for a time in the past has a delay, as it may not fire in the block that set it. */
   public record Timer(long timeMs, long delayMs) {
@@ -41,13 +52,12 @@ public final class KeyTimers {
   private int overflowCount;
 
   /** The further timers in {@link TimerPages}. */
-  int pagedCount;
+  private int pagedCount;
 
-  /** The rest of the encoding. A change of a paged timer needs to neither decode nor encode it. */
-  private Bytes body = Bytes.EMPTY;
+  /** While there are paged timers, none is later than this. */
+  private long pagedLimitMs;
 
-  private boolean isDecoded = true;
-  private boolean isModified = true;
+  private boolean isModified;
 
   /** Returns null if {@code cell} holds a pipeline's state. */
   public static @Nullable KeyTimers decodeCell(EncodedState.Cell cell) {
@@ -66,15 +76,14 @@ public final class KeyTimers {
 
       @Override
       public KeyTimers decode(Decoder decoder) {
-        decodeFields(decoder);
+        clear().decodeFields(decoder);
         return KeyTimers.this;
       }
     };
   }
 
   KeyTimers clear() {
-    isDecoded = true;
-    isModified = true;
+    isModified = false;
     timerCount = 0;
     wakeupCount = 0;
     overflowCount = 0;
@@ -82,15 +91,22 @@ public final class KeyTimers {
     return this;
   }
 
+  /** Returns whether it has changed since it was read, or since {@link #markStored}. */
+  boolean isModified() {
+    return isModified;
+  }
+
+  void markStored() {
+    isModified = false;
+  }
+
   public List<Timer> listTimers() {
-    decodeBody();
     return IntStream.range(0, timerCount)
         .mapToObj(index -> new Timer(timesMs[index], dueTimesMs[index] - timesMs[index]))
         .toList();
   }
 
   public List<Long> listWakeupTimesMs() {
-    decodeBody();
     return Arrays.stream(wakeupTimesMs, 0, wakeupCount).boxed().toList();
   }
 
@@ -99,13 +115,27 @@ public final class KeyTimers {
   }
 
   boolean hasOverflowTimers() {
-    decodeBody();
     return overflowCount != 0;
   }
 
   void addToOverflowCount(int difference) {
-    prepareChange();
+    isModified = true;
     overflowCount += difference;
+  }
+
+  /** Returns false if no paged timer is at or after {@code timeMs}. */
+  boolean mayHavePagedTimerFrom(long timeMs) {
+    return pagedCount > 0 && timeMs <= pagedLimitMs;
+  }
+
+  void countPagedTimer(long timeMs) {
+    isModified = true;
+    pagedLimitMs = pagedCount++ == 0 ? timeMs : Math.max(pagedLimitMs, timeMs);
+  }
+
+  void uncountPagedTimer() {
+    isModified = true;
+    pagedCount--;
   }
 
   boolean isEmpty() {
@@ -117,7 +147,6 @@ public final class KeyTimers {
   }
 
   int findTimer(long timeMs) {
-    decodeBody();
     for (int index = 0; index < timerCount; index++) {
       if (timesMs[index] == timeMs) {
         return index;
@@ -128,18 +157,16 @@ public final class KeyTimers {
 
   /** Returns the largest long if the row has no timer. */
   long getFirstDueTimeMs() {
-    decodeBody();
     return timerCount == 0 ? Long.MAX_VALUE : dueTimesMs[0];
   }
 
   /** Returns whether the first timer would be missed unless a wakeup were added for it. */
   boolean needsWakeup() {
-    decodeBody();
     return timerCount > 0 && (wakeupCount == 0 || wakeupTimesMs[0] > dueTimesMs[0]);
   }
 
   void addTimer(long timeMs, long dueTimeMs) {
-    prepareChange();
+    isModified = true;
     int index = timerCount++;
     for (; index > 0 && dueTimesMs[index - 1] > dueTimeMs; index--) {
       timesMs[index] = timesMs[index - 1];
@@ -151,7 +178,7 @@ public final class KeyTimers {
 
   /** Returns the time of the removed timer. */
   long removeTimer(int index) {
-    prepareChange();
+    isModified = true;
     long timeMs = timesMs[index];
     timerCount--;
     System.arraycopy(timesMs, index + 1, timesMs, index, timerCount - index);
@@ -161,60 +188,85 @@ public final class KeyTimers {
 
   /** Forgetting a later wakeup only means that another may be added for the same time. */
   void addFirstWakeup(long timeMs) {
-    prepareChange();
+    isModified = true;
     wakeupCount = Math.min(wakeupCount + 1, CAPACITY);
     System.arraycopy(wakeupTimesMs, 0, wakeupTimesMs, 1, wakeupCount - 1);
     wakeupTimesMs[0] = timeMs;
   }
 
   void removeWakeupsThrough(long timeMs) {
-    prepareChange();
     int removedCount = 0;
     while (removedCount < wakeupCount && wakeupTimesMs[removedCount] <= timeMs) {
       removedCount++;
     }
+    isModified |= removedCount > 0;
     wakeupCount -= removedCount;
     System.arraycopy(wakeupTimesMs, removedCount, wakeupTimesMs, 0, wakeupCount);
   }
 
-  private void prepareChange() {
-    decodeBody();
-    isModified = true;
-  }
-
+  /** The differences may overflow, which the decoder's sums undo. */
   private void encodeFields(Encoder encoder) {
-    encoder.writeVarLong(
-        (long) pagedCount << COUNT_BITS | Objects.checkIndex(timerCount, 1 << COUNT_BITS));
-    if (!isModified) {
-      encoder.writeRaw(body.array(), body.offset(), body.length());
-      return;
-    }
+    int start = encoder.getSize();
+    boolean hasFurtherTimers = pagedCount != 0 || overflowCount != 0;
+    boolean hasDelays = !Arrays.equals(timesMs, 0, timerCount, dueTimesMs, 0, timerCount);
+    encoder.writeByte(MARKER);
+    encoder.writeByte(
+        timerCount
+            | wakeupCount << COUNT_BITS
+            | (hasFurtherTimers ? FURTHER_TIMERS_FLAG : 0)
+            | (hasDelays ? DELAYS_FLAG : 0));
+    long previousMs = 0;
     for (int index = 0; index < timerCount; index++) {
-      encoder.writeSignedVarLong(timesMs[index]);
-      encoder.writeSignedVarLong(dueTimesMs[index] - timesMs[index]);
+      encoder.writeSignedVarLong(dueTimesMs[index] - previousMs);
+      previousMs = dueTimesMs[index];
+      if (hasDelays) {
+        encoder.writeSignedVarLong(dueTimesMs[index] - timesMs[index]);
+      }
     }
-    encoder.writeVarLong(wakeupCount);
     for (int index = 0; index < wakeupCount; index++) {
-      encoder.writeSignedVarLong(wakeupTimesMs[index]);
+      encoder.writeSignedVarLong(wakeupTimesMs[index] - previousMs);
+      previousMs = wakeupTimesMs[index];
     }
-    encoder.writeSignedVarLong(overflowCount);
+    if (hasFurtherTimers) {
+      encoder.writeSignedVarLong(overflowCount);
+      encoder.writeVarLong(pagedCount);
+      encoder.writeSignedVarLong(pagedCount == 0 ? 0 : pagedLimitMs - previousMs);
+    }
+    int end = start + Math.ceilDiv(encoder.getSize() - start, SIZE_UNIT) * SIZE_UNIT;
+    encoder.writeLong(0);
+    encoder.truncate(end);
   }
 
   private void decodeFields(Decoder decoder) {
-    long counts = decoder.readVarLong();
-    timerCount = (int) counts & ((1 << COUNT_BITS) - 1);
-    pagedCount = (int) (counts >>> COUNT_BITS);
-    body = decoder.readRaw(decoder.getRemaining());
-    isDecoded = false;
-    isModified = false;
-  }
-
-  private void decodeBody() {
-    if (isDecoded) {
+    long first = decoder.readVarLong();
+    if (first != MARKER) {
+      decodeEarlierForm(first, decoder);
       return;
     }
-    isDecoded = true;
-    var decoder = new Decoder(body);
+    int header = decoder.readByte();
+    timerCount = header & COUNT_MASK;
+    wakeupCount = header >> COUNT_BITS & COUNT_MASK;
+    long previousMs = 0;
+    for (int index = 0; index < timerCount; index++) {
+      previousMs += decoder.readSignedVarLong();
+      dueTimesMs[index] = previousMs;
+      timesMs[index] = previousMs - ((header & DELAYS_FLAG) == 0 ? 0 : decoder.readSignedVarLong());
+    }
+    for (int index = 0; index < wakeupCount; index++) {
+      previousMs += decoder.readSignedVarLong();
+      wakeupTimesMs[index] = previousMs;
+    }
+    if ((header & FURTHER_TIMERS_FLAG) != 0) {
+      overflowCount = (int) decoder.readSignedVarLong();
+      pagedCount = (int) decoder.readVarLong();
+      pagedLimitMs = previousMs + decoder.readSignedVarLong();
+    }
+  }
+
+  private void decodeEarlierForm(long counts, Decoder decoder) {
+    timerCount = (int) counts & COUNT_MASK;
+    pagedCount = (int) (counts >>> COUNT_BITS);
+    pagedLimitMs = Long.MAX_VALUE;
     for (int index = 0; index < timerCount; index++) {
       timesMs[index] = decoder.readSignedVarLong();
       dueTimesMs[index] = timesMs[index] + decoder.readSignedVarLong();

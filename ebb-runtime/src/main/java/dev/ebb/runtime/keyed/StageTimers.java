@@ -36,13 +36,19 @@ public final class StageTimers {
   private static final int MAX_BATCH_CHUNKS = 12;
 
   private static final long MAX_BUFFERED_BYTES = 1 << 20;
+  private static final long NO_BATCH = -1;
 
   private static final String DEFERRED_SUFFIX = "/deferred"; // No stage's name has a slash.
 
   private final BatchKeys keys;
 
-  /** Each read reuses one object. */
   private final StoredValue<KeyTimers> keyTimers;
+
+  /** What {@link #keyTimers} has last read or written, for the key that the next fields name. */
+  private final KeyTimers copy = new KeyTimers();
+
+  private long copiedBatchNumber = NO_BATCH;
+  private int copiedKeyIndex;
 
   private final TimerPages pages;
   private final LazyHandle<KeyedTable> overflowDueTimes;
@@ -56,7 +62,7 @@ public final class StageTimers {
     this.keys = keys;
     encodedWakeup = state.getBuffers().createEncoder();
 
-    var copy = new KeyTimers();
+    keys.addRollbackListener(() -> copiedBatchNumber = NO_BATCH);
     keyTimers =
         new StoredValue<>(
             state, keys, KeyTimers.TABLE_PREFIX, stageName, copy.createCodec(), copy::clear);
@@ -124,13 +130,13 @@ public final class StageTimers {
 
   /** Like {@link #add(long)}, but the timer is due after {@code nowMs}. */
   public void add(long timeMs, long nowMs) {
-    KeyTimers timers = keyTimers.get();
+    KeyTimers timers = readTimers();
     long dueTimeMs = Math.min(Math.max(timeMs, nowMs + 1), StoredTimeSet.MAX_TIME_MS);
     // A form that reads the store may be converted later, which knows no pages.
     if (timers.isFull() && dueTimeMs == timeMs && !keys.getForm().readsStore()) {
-      if (!containsUnpagedTimer(timers, timeMs) && pages.addTime(timeMs)) {
+      if (!containsUnpagedTimer(timers, timeMs) && pages.addTime(timeMs, timers)) {
         addWakeup(dueTimeMs, timeMs);
-        timers.pagedCount++;
+        timers.countPagedTimer(timeMs);
         store(timers);
       }
     } else if (containsTimer(timers, timeMs)) {
@@ -146,7 +152,7 @@ public final class StageTimers {
 
   /** Like {@link #add(long)}, but the timer is deferred until after {@code nowMs}. */
   public void addDeferred(long timeMs, long nowMs) {
-    KeyTimers timers = keyTimers.get();
+    KeyTimers timers = readTimers();
     if (!containsTimer(timers, timeMs)) {
       WakeupQueue deferred = deferredQueue.open();
       addOverflowTimer(timers, timeMs, nowMs + 1);
@@ -175,7 +181,7 @@ public final class StageTimers {
 
   /** Removes a timer of the current key, if it exists. */
   public void remove(long timeMs) {
-    KeyTimers timers = keyTimers.get();
+    KeyTimers timers = readTimers();
     int index = timers.findTimer(timeMs);
     if (index >= 0) {
       timers.removeTimer(index);
@@ -235,7 +241,7 @@ public final class StageTimers {
    */
   public OptionalLong takeTimer(Wakeup wakeup) {
 
-    KeyTimers timers = keyTimers.get();
+    KeyTimers timers = readTimers();
     Long timeMs = wakeup.overflowTimeMs;
     if (timeMs != null) {
       if (timeMs == wakeup.dueTimeMs && tryRemovePagedTimer(timers, timeMs)) {
@@ -259,7 +265,7 @@ public final class StageTimers {
 
   /** Removes the first timer in the current key's row, due or not, and returns its time. */
   public OptionalLong takeFirstTimer() {
-    KeyTimers timers = keyTimers.get();
+    KeyTimers timers = readTimers();
     if (timers.getFirstDueTimeMs() == Long.MAX_VALUE) {
       return OptionalLong.empty();
     }
@@ -278,7 +284,7 @@ public final class StageTimers {
 
   private boolean containsTimer(KeyTimers timers, long timeMs) {
     return containsUnpagedTimer(timers, timeMs)
-        || (timers.pagedCount > 0 && pages.containsTime(timeMs));
+        || (timers.mayHavePagedTimerFrom(timeMs) && pages.containsTime(timeMs));
   }
 
   private boolean containsUnpagedTimer(KeyTimers timers, long timeMs) {
@@ -286,10 +292,10 @@ public final class StageTimers {
   }
 
   private boolean tryRemovePagedTimer(KeyTimers timers, long timeMs) {
-    if (timers.pagedCount == 0 || !pages.removeTime(timeMs)) {
+    if (!timers.mayHavePagedTimerFrom(timeMs) || !pages.removeTime(timeMs)) {
       return false;
     }
-    timers.pagedCount--;
+    timers.uncountPagedTimer();
     store(timers);
     return true;
   }
@@ -335,11 +341,29 @@ public final class StageTimers {
     return overflowDueTimes.open().select(0, Codecs.LONG, timeMs);
   }
 
+  /** A firing reads its key's timers several times, and so does a call that sets several. */
+  private KeyTimers readTimers() {
+    if (copiedBatchNumber != keys.getBatchNumber()
+        || copiedKeyIndex != keys.getCurrentIndex()
+        || copy.isModified()
+        || keys.getForm().readsStore()) { // A key's conversion writes timers too.
+      copiedBatchNumber = NO_BATCH;
+      var _ = keyTimers.get();
+      copiedBatchNumber = keys.getBatchNumber();
+      copiedKeyIndex = keys.getCurrentIndex();
+    }
+    return copy;
+  }
+
   private void store(KeyTimers timers) {
+    if (!timers.isModified()) {
+      return;
+    }
     if (timers.isEmpty()) {
       keyTimers.clear();
     } else {
       keyTimers.set(timers);
     }
+    timers.markStored();
   }
 }

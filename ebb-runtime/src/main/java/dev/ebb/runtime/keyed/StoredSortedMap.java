@@ -153,13 +153,13 @@ final class StoredSortedMap<M, V> implements SortedMapState<M, V>, IterableMap<M
     plainKey.clear();
     keyCodec.encode(Objects.requireNonNull(mapKey, "a sorted map's key is null"), plainKey);
     target.clear();
-    ordering.encoder().accept(resetDecoder(plainKey.asBytes()), target);
+    ordering.encode(resetDecoder(plainKey.asBytes()), target);
     return target.asBytes();
   }
 
   private M decodeKey() {
     plainKey.clear();
-    ordering.decoder().accept(resetDecoder(tree.getKey()), plainKey);
+    ordering.decode(resetDecoder(tree.getKey()), plainKey);
     return keyCodec.decode(resetDecoder(plainKey.asBytes()));
   }
 

@@ -28,11 +28,16 @@ final class TimerPages {
     return findOffset(timeMs) >= 0;
   }
 
-  /** Returns false if the time is present. */
-  boolean addTime(long timeMs) {
+  /** Returns false if the time is present. It does not change the key's {@code timers}. */
+  boolean addTime(long timeMs, KeyTimers timers) {
     additions.addUse();
     earliestAddedMs = Math.min(earliestAddedMs, timeMs);
-    TaskState selected = readPage(selectPage(timeMs));
+    TaskState selected = selectPage(timeMs);
+    if (timers.mayHavePagedTimerFrom(timeMs - getOffset(timeMs))) {
+      readPage(selected);
+    } else {
+      page.clear(); // A search for an absent entry would probe every run.
+    }
     int index = ~findOffset(timeMs);
     if (index < 0) {
       return false;

@@ -4,6 +4,7 @@ import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.api.codec.ScratchBuffers;
+import dev.ebb.state.format.KeyHash;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Arrays;
@@ -113,15 +114,25 @@ final class TreeNode {
   }
 
   int compareKey(int cell, Bytes key) {
-    int length = openCell(cell);
-    int offset = decoder.advance(length);
-    return Arrays.compareUnsigned(
-        entry.getArray(),
-        offset,
-        offset + length,
-        key.array(),
-        key.offset(),
-        key.offset() + key.length());
+    byte[] array = entry.getArray();
+    int offset = offsets.elements()[cell];
+    int length = array[offset++];
+    if (length < 0) {
+      length = openCell(cell);
+      offset = decoder.advance(length);
+    }
+    // Most keys differ within one word, which is compared without a loop.
+    int commonLength = Math.min(length, key.length());
+    long word = KeyHash.readWord(array, offset, Math.min(commonLength, Long.BYTES));
+    long otherWord =
+        KeyHash.readWord(key.array(), key.offset(), Math.min(commonLength, Long.BYTES));
+    if (word != otherWord) {
+      return Long.compareUnsigned(Long.reverseBytes(word), Long.reverseBytes(otherWord));
+    }
+    return commonLength <= Long.BYTES
+        ? length - key.length()
+        : Arrays.compareUnsigned(
+            array, offset, offset + length, key.array(), key.offset(), key.offset() + key.length());
   }
 
   /**

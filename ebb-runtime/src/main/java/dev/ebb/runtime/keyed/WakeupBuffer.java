@@ -50,6 +50,7 @@ final class WakeupBuffer {
 
   /** Moves the wakeups to {@code queue}, and commits. They stay if a read misses. */
   void moveWakeups(WakeupQueue queue) {
+    queue.prefetchBuckets(dueTimesMs);
     int[] order = new int[dueTimesMs.size()];
     Arrays.setAll(order, index -> index);
     IntArrays.mergeSort(

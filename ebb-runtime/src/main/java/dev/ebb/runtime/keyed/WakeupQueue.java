@@ -5,7 +5,9 @@ import static dev.ebb.runtime.keyed.StateExpiry.REMAINING_BYTES;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
+import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -27,13 +29,14 @@ public final class WakeupQueue {
 
   private static final Codec<Bucket> BUCKET_CODEC = Codecs.ofRecord(Bucket.class);
   private static final Codec<ChunkName> NAME_CODEC = Codecs.ofRecord(ChunkName.class);
-  private static final Bucket EMPTY_BUCKET = new Bucket(0, 0, Bytes.EMPTY);
 
   private final TaskState state;
   private final int bucketTable;
   private final int chunkTable;
   private final StoredTimeSet dueTimes;
   private final Encoder tail;
+  private final Encoder encodedBucket;
+  private final Decoder decoder;
 
   /** No wakeup is due earlier. A rollback leaves it too low, which is harmless. */
   private long earliestDueTimeMs = 0;
@@ -41,6 +44,8 @@ public final class WakeupQueue {
   public WakeupQueue(TaskState state, String stageName) {
     this.state = state;
     tail = state.getBuffers().createEncoder();
+    encodedBucket = state.getBuffers().createEncoder();
+    decoder = state.getBuffers().createDecoder();
     bucketTable = state.openTable("timer-buckets/" + stageName);
     chunkTable = state.openTable("timer-chunks/" + stageName);
     dueTimes = new StoredTimeSet(state, getTimeTable(state, stageName).open());
@@ -77,11 +82,17 @@ public final class WakeupQueue {
 
   /** The chunks do not depend on how the wakeups are divided among the calls. */
   void addAll(long dueTimeMs, List<Bytes> wakeups) {
-    Bucket stored = selectBucket(dueTimeMs).get(BUCKET_CODEC);
-    Bucket bucket = stored == null ? EMPTY_BUCKET : stored;
-    int endChunk = bucket.endChunk;
+    boolean isNew = !selectBucket(dueTimeMs).readInto(encodedBucket);
+    int firstChunk = 0;
+    int endChunk = 0;
     tail.clear();
-    REMAINING_BYTES.encode(bucket.tail, tail);
+    if (!isNew) {
+      decoder.reset(encodedBucket.getArray(), 0, encodedBucket.getSize());
+      Bucket stored = BUCKET_CODEC.decode(decoder);
+      firstChunk = stored.firstChunk;
+      endChunk = stored.endChunk;
+      REMAINING_BYTES.encode(stored.tail, tail);
+    }
     for (Bytes wakeup : wakeups) {
       if (tail.getSize() >= CHUNK_BYTES) {
         selectChunk(dueTimeMs, endChunk++).put(Codecs.BYTES, tail.asBytes());
@@ -89,12 +100,23 @@ public final class WakeupQueue {
       }
       REMAINING_BYTES.encode(wakeup, tail);
     }
-    selectBucket(dueTimeMs)
-        .put(BUCKET_CODEC, new Bucket(bucket.firstChunk, endChunk, tail.asBytes()));
-    if (stored == null) {
+    encodedBucket.clear();
+    BUCKET_CODEC.encode(new Bucket(firstChunk, endChunk, tail.asBytes()), encodedBucket);
+    selectBucket(dueTimeMs).putRaw(encodedBucket.getArray(), encodedBucket.getSize());
+    if (isNew) {
       dueTimes.add(dueTimeMs);
     }
     expectWakeup(dueTimeMs);
+  }
+
+  /** Loads the buckets of {@code dueTimesMs} into the CPU's cache. */
+  void prefetchBuckets(LongList dueTimesMs) {
+    for (int index = 0; index < dueTimesMs.size(); index++) {
+      if (index == 0 || dueTimesMs.getLong(index) != dueTimesMs.getLong(index - 1)) {
+        selectBucket(dueTimesMs.getLong(index)).addPrefetch(CHUNK_BYTES / 4);
+      }
+    }
+    state.getStore().runPrefetches();
   }
 
   /** Has {@link #getEarliestDueTimeMs} cover a wakeup that will be added before the next search. */

@@ -55,7 +55,7 @@ final class CombineGroups implements CallSite {
     }
   }
 
-  private static final int RECENT_GROUP_BITS = 8;
+  private static final int RECENT_GROUP_COUNT = 512;
 
   private final ChainContext chain;
   private final Operator operator;
@@ -65,7 +65,7 @@ final class CombineGroups implements CallSite {
   private final Map<@Nullable Object, Group> groupsByKey = new LinkedHashMap<>();
 
   /** A direct-mapped cache of {@link #groupsByKey}. */
-  private final @Nullable Group[] recentGroups = new Group[1 << RECENT_GROUP_BITS];
+  private final @Nullable Group[] recentGroups = new Group[RECENT_GROUP_COUNT];
 
   private boolean hasChanges;
   private boolean hasStaleKeys;
@@ -147,19 +147,21 @@ final class CombineGroups implements CallSite {
   void encodeChangedGroups(long bufferPosition) {
     chain.guard.enterSite(this);
     callNumber = 0;
-    Arrays.fill(recentGroups, null); // Groups may be replaced or removed.
     while (hasChanges) {
       hasChanges = false;
       runCalls(getGroups(), bufferPosition, /* skipsEncoded= */ true, this::encodeGroup);
       if (hasStaleKeys) {
         // A merger has changed a record's group, and a restore would select that group too.
         hasStaleKeys = false;
+        Arrays.fill(recentGroups, null);
         List<Group> groups = getGroups().stream().filter(group -> !group.isRejected).toList();
         groupsByKey.clear();
         runCalls(
             groups, bufferPosition, /* skipsEncoded= */ false, group -> addGroup(group.key, group));
       }
-      getGroups().removeIf(group -> group.isRejected);
+      if (getGroups().removeIf(group -> group.isRejected)) {
+        Arrays.fill(recentGroups, null);
+      }
     }
     getGroups().forEach(group -> group.isNewInBlock = false);
   }
@@ -251,6 +253,6 @@ final class CombineGroups implements CallSite {
   }
 
   private static int getRecentIndex(int keyHash) {
-    return (keyHash * 0x9E3779B9) >>> (Integer.SIZE - RECENT_GROUP_BITS);
+    return (keyHash ^ keyHash >>> Short.SIZE) & (RECENT_GROUP_COUNT - 1);
   }
 }

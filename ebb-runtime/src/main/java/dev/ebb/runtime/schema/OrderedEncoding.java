@@ -13,17 +13,17 @@ import java.time.LocalTime;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiConsumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Converts between a codec's bytes and <em>ordered</em> ones, whose unsigned lexicographic order is
- * that of the values.
- *
- * @param encoder reads a codec's bytes, and writes ordered ones
- * @param decoder does the inverse
+ * that of the values. Nested records are flattened, so that most keys take one loop over scalars.
  */
-public record OrderedEncoding(
-    BiConsumer<Decoder, Encoder> encoder, BiConsumer<Decoder, Encoder> decoder) {
+public final class OrderedEncoding {
+  /** A scalar, or else a tag that selects one of {@code variants}. */
+  private record Part(@Nullable Scalar scalar, List<OrderedEncoding> variants) {}
+
   private static final int SIGN_BIT = 0x80;
 
   /** These types are encoded as that many signed numbers, the most significant one first. */
@@ -35,20 +35,64 @@ public record OrderedEncoding(
           LocalDate.class.getName(), 1,
           LocalTime.class.getName(), 1);
 
+  private final Part[] parts;
+
+  private OrderedEncoding(Stream<Part> parts) {
+    this.parts = parts.toArray(Part[]::new);
+  }
+
   /**
    * Returns the encoding of the values of {@code schema}.
    *
    * @throws UnsupportedTypeException if they have no order
    */
   public static OrderedEncoding of(Schema schema) {
+    return new OrderedEncoding(streamParts(schema));
+  }
+
+  /** Reads a codec's bytes, and writes ordered ones. */
+  public void encode(Decoder in, Encoder out) {
+    for (Part part : parts) {
+      if (part.scalar == Scalar.LONG || part.scalar == Scalar.INT) {
+        writeNumber(in.readSignedVarLong(), out);
+      } else if (part.scalar != null) {
+        encodeScalar(part.scalar, in, out);
+      } else {
+        int tag = (int) in.readVarLong();
+        writeNumber(tag, out);
+        part.variants.get(tag).encode(in, out);
+      }
+    }
+  }
+
+  /** The inverse of {@link #encode}. */
+  public void decode(Decoder in, Encoder out) {
+    for (Part part : parts) {
+      if (part.scalar == Scalar.LONG || part.scalar == Scalar.INT) {
+        out.writeSignedVarLong(readNumber(in));
+      } else if (part.scalar != null) {
+        decodeScalar(part.scalar, in, out);
+      } else {
+        int tag = (int) readNumber(in);
+        out.writeVarLong(tag);
+        part.variants.get(tag).decode(in, out);
+      }
+    }
+  }
+
+  private static Stream<Part> streamParts(Schema schema) {
     return switch (schema) {
-      case Scalar scalar -> ofScalar(scalar);
-      case Schema.Annotated annotated -> of(annotated.value());
-      case Schema.RecordOf _ -> ofSequence(listChildren(schema));
-      case Schema.UnionOf _ -> ofVariants(listChildren(schema));
-      case Schema.NullableOf(Schema value) -> ofVariants(List.of(ofSequence(List.of()), of(value)));
+      case Scalar scalar -> Stream.of(new Part(scalar, List.of()));
+      case Schema.Annotated _, Schema.RecordOf _ ->
+          schema.listChildren().stream().flatMap(OrderedEncoding::streamParts);
+      case Schema.UnionOf _ ->
+          Stream.of(
+              new Part(null, schema.listChildren().stream().map(OrderedEncoding::of).toList()));
+      case Schema.NullableOf(Schema value) ->
+          Stream.of(new Part(null, List.of(new OrderedEncoding(Stream.of()), of(value))));
       case Schema.BuiltIn(String typeName) when PART_COUNTS_BY_TYPE.containsKey(typeName) ->
-          ofSequence(Collections.nCopies(PART_COUNTS_BY_TYPE.get(typeName), of(Scalar.LONG)));
+          Collections.nCopies(PART_COUNTS_BY_TYPE.get(typeName), new Part(Scalar.LONG, List.of()))
+              .stream();
       default ->
           throw new UnsupportedTypeException(
               "a sorted map's key",
@@ -58,68 +102,28 @@ public record OrderedEncoding(
     };
   }
 
-  private static List<OrderedEncoding> listChildren(Schema schema) {
-    return schema.listChildren().stream().map(OrderedEncoding::of).toList();
+  private static void encodeScalar(Scalar scalar, Decoder in, Encoder out) {
+    switch (scalar) {
+      case BOOLEAN, BYTE -> out.writeByte(in.readByte() ^ SIGN_BIT);
+      case CHAR -> writeNumber(in.readVarLong(), out);
+      case SHORT, INT, LONG -> writeNumber(in.readSignedVarLong(), out);
+      case FIXED_LONG -> writeNumber(in.readLong(), out);
+      case FLOAT -> writeNumber(flipNegative(in.readInt(), Integer.MAX_VALUE), out);
+      case DOUBLE -> writeNumber(flipNegative(in.readLong(), Long.MAX_VALUE), out);
+      case STRING, BYTES -> escapeBytes(in, out);
+    }
   }
 
-  private static OrderedEncoding ofScalar(Scalar scalar) {
-    return switch (scalar) {
-      case BOOLEAN, BYTE ->
-          new OrderedEncoding(
-              (in, out) -> out.writeByte(in.readByte() ^ SIGN_BIT),
-              (in, out) -> out.writeByte(in.readByte() ^ SIGN_BIT));
-      case CHAR ->
-          new OrderedEncoding(
-              (in, out) -> writeNumber(in.readVarLong(), out),
-              (in, out) -> out.writeVarLong(readNumber(in)));
-      case SHORT, INT, LONG ->
-          new OrderedEncoding(
-              (in, out) -> writeNumber(in.readSignedVarLong(), out),
-              (in, out) -> out.writeSignedVarLong(readNumber(in)));
-      case FIXED_LONG ->
-          new OrderedEncoding(
-              (in, out) -> writeNumber(in.readLong(), out),
-              (in, out) -> out.writeLong(readNumber(in)));
-      case FLOAT ->
-          new OrderedEncoding(
-              (in, out) -> writeNumber(flipNegative(in.readInt(), Integer.MAX_VALUE), out),
-              (in, out) -> out.writeInt((int) flipNegative(readNumber(in), Integer.MAX_VALUE)));
-      case DOUBLE ->
-          new OrderedEncoding(
-              (in, out) -> writeNumber(flipNegative(in.readLong(), Long.MAX_VALUE), out),
-              (in, out) -> out.writeLong(flipNegative(readNumber(in), Long.MAX_VALUE)));
-      case STRING, BYTES ->
-          new OrderedEncoding(OrderedEncoding::escapeBytes, OrderedEncoding::unescapeBytes);
-    };
-  }
-
-  private static OrderedEncoding ofSequence(List<OrderedEncoding> parts) {
-    OrderedEncoding[] array = parts.toArray(OrderedEncoding[]::new);
-    return new OrderedEncoding(
-        (in, out) -> {
-          for (OrderedEncoding part : array) {
-            part.encoder.accept(in, out);
-          }
-        },
-        (in, out) -> {
-          for (OrderedEncoding part : array) {
-            part.decoder.accept(in, out);
-          }
-        });
-  }
-
-  private static OrderedEncoding ofVariants(List<OrderedEncoding> variants) {
-    return new OrderedEncoding(
-        (in, out) -> {
-          int tag = (int) in.readVarLong();
-          writeNumber(tag, out);
-          variants.get(tag).encoder.accept(in, out);
-        },
-        (in, out) -> {
-          int tag = (int) readNumber(in);
-          out.writeVarLong(tag);
-          variants.get(tag).decoder.accept(in, out);
-        });
+  private static void decodeScalar(Scalar scalar, Decoder in, Encoder out) {
+    switch (scalar) {
+      case BOOLEAN, BYTE -> out.writeByte(in.readByte() ^ SIGN_BIT);
+      case CHAR -> out.writeVarLong(readNumber(in));
+      case SHORT, INT, LONG -> out.writeSignedVarLong(readNumber(in));
+      case FIXED_LONG -> out.writeLong(readNumber(in));
+      case FLOAT -> out.writeInt((int) flipNegative(readNumber(in), Integer.MAX_VALUE));
+      case DOUBLE -> out.writeLong(flipNegative(readNumber(in), Long.MAX_VALUE));
+      case STRING, BYTES -> unescapeBytes(in, out);
+    }
   }
 
   /** The bits of a negative floating-point number rise as its value falls. */
@@ -130,12 +134,10 @@ public record OrderedEncoding(
   /** Writes a byte for the sign and the length, then the significant bytes, the highest first. */
   private static void writeNumber(long number, Encoder out) {
     int length = Long.BYTES - Long.numberOfLeadingZeros(number < 0 ? ~number : number) / Byte.SIZE;
-    int offset = out.extend(1 + length);
-    byte[] array = out.getArray();
-    array[offset] = (byte) ((number < 0 ? ~length : length) ^ SIGN_BIT);
-    for (int index = 0; index < length; index++) {
-      array[offset + length - index] = (byte) (number >> (index * Byte.SIZE));
-    }
+    out.writeByte((number < 0 ? ~length : length) ^ SIGN_BIT);
+    int end = out.getSize() + length;
+    out.writeLong(Long.reverseBytes(number << (Long.SIZE - length * Byte.SIZE)));
+    out.truncate(end);
   }
 
   private static long readNumber(Decoder in) {

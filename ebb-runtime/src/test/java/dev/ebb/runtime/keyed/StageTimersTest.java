@@ -1,9 +1,12 @@
 package dev.ebb.runtime.keyed;
 
+import static dev.ebb.runtime.keyed.StateExpiry.REMAINING_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
+import dev.ebb.api.codec.Encoder;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -11,6 +14,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -111,6 +115,32 @@ class StageTimersTest {
 
     assertThat(state.getStore().getStateBytes()).isEqualTo(sizeBytes);
     assertThat(fireAll(2 * START_MS)).containsExactly(new Timer(0, START_MS + 10_000));
+  }
+
+  /** That form has absolute times, and no limit of the paged timers. */
+  @Test
+  void continuesWithTheTimersOfAnEarlierRelease() {
+    List<Timer> expected =
+        LongStream.rangeClosed(1, 8).mapToObj(step -> new Timer(0, START_MS + step)).toList();
+    expected.forEach(timer -> addTimer(timer, START_MS));
+    var cell = new Encoder();
+    cell.writeVarLong(2 << 3 | 6);
+    for (Timer timer : expected.subList(0, 6)) {
+      cell.writeSignedVarLong(timer.timeMs);
+      cell.writeSignedVarLong(0);
+    }
+    cell.writeVarLong(1);
+    cell.writeSignedVarLong(START_MS + 1);
+    cell.writeSignedVarLong(0);
+    new StoredValue<>(
+            state, keys, KeyTimers.TABLE_PREFIX, "stage", REMAINING_BYTES, () -> Bytes.EMPTY)
+        .set(cell.asBytes());
+    keys.commit();
+
+    addTimer(expected.getLast(), START_MS);
+    keys.commit();
+
+    assertThat(fireAll(START_MS + 10)).isEqualTo(expected);
   }
 
   private List<Timer> fireTies(long startMs, boolean restartsTask) {

@@ -15,8 +15,8 @@ import java.util.Objects;
  * forget} all of them before it frees a page.
  */
 final class CachedKeyBatch extends KeyBatch {
-  /** A longer row may have too many cells for a scan from its start. */
-  private static final int MAX_SHORT_ROW_BYTES = 192;
+  /** A row that goes on beyond this may have too many cells for a scan from its start. */
+  private static final int MAX_SCANNED_BYTES = 256;
 
   private final TaskCache cache;
   private final HashIndex hashIndex;
@@ -96,10 +96,8 @@ final class CachedKeyBatch extends KeyBatch {
     if (entry == CacheEntry.NONE) {
       return NOT_CACHED;
     }
-    int rowLength = CacheEntry.getValueLength(entry);
-    return rowLength > MAX_SHORT_ROW_BYTES
-        ? LONG_ROW
-        : scanCells(CacheEntry.getValueAddress(entry), rowLength, columnBits);
+    return scanCells(
+        CacheEntry.getValueAddress(entry), CacheEntry.getValueLength(entry), columnBits);
   }
 
   @Override
@@ -234,6 +232,9 @@ final class CachedKeyBatch extends KeyBatch {
       int header = NativeCells.getPrefix(cell);
       if ((header & Cells.COLUMN_MASK) == columnBits) {
         return cell;
+      }
+      if (cell - row > MAX_SCANNED_BYTES) {
+        return LONG_ROW;
       }
       cell += Cells.HEADER_BYTES + Cells.getContentLength(header);
     }

@@ -2,6 +2,7 @@ package dev.ebb.state.cache;
 
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.state.format.KeyHash;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.List;
 
@@ -23,6 +24,7 @@ final class HashIndex {
   private final long seed;
   private final int maxTableBytes;
   private final Encoder scratch = new Encoder();
+  private final EntryLoader loader = new EntryLoader();
   private Table[] directory;
   private int tableCount;
   private int tableBytes;
@@ -162,11 +164,17 @@ final class HashIndex {
     }
     createTable(table.prefix, table.depth + 1);
     createTable(table.prefix | (1 << table.depth), table.depth + 1);
+    var slots = new LongArrayList(table.entryCount);
+    var entries = new LongArrayList(table.entryCount);
     for (int index = 0; index <= slotMask; index++) {
       long slot = table.getSlot(index);
       if (slot != 0) {
-        addSlot(getTable(computeHash(getEntry(slot))), slot);
+        slots.add(slot);
+        entries.add(getEntry(slot));
       }
+    }
+    for (int index = 0; index < slots.size(); index++) {
+      addSlot(getTable(computeHash(loader.getEntry(entries, index))), slots.getLong(index));
     }
     freeTable(table);
   }

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TaskCache {
   private static final int LINKED_SPARE_BYTES = 16;
+  private static final int MAX_SMALL_SPARE_BYTES = 128;
 
   private final SharedCache shared;
   private final PageAllocator pages;
@@ -409,7 +410,10 @@ public final class TaskCache {
   private long resizeEntry(long previous, Encoder key, int valueLength) {
     // The spare room lets a value that keeps growing stay in place most of the time.
     int oldLength = CacheEntry.getValueLength(previous);
-    int spareBytes = oldLength > 0 && valueLength > oldLength ? valueLength / 8 : 0;
+    int spareBytes =
+        oldLength > 0 && valueLength > oldLength
+            ? Math.max(valueLength / 8, Math.min(valueLength / 2, MAX_SMALL_SPARE_BYTES))
+            : 0;
     int linkCount = CacheEntry.getLinkCount(previous);
     long entry = createEntry(key, valueLength + spareBytes, 0, linkCount);
     CacheEntry.setLinkCount(entry, linkCount);
