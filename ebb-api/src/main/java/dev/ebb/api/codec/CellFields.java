@@ -30,7 +30,8 @@ final class CellFields {
   private record SingleCellRow(Field field) implements Codec<Object> {
     @Override
     public void encode(Object value, Encoder encoder) {
-      storeCell(field, value, encoder, encoder.extend(Long.BYTES));
+      int offset = encoder.extend(Long.BYTES);
+      CellHandles.storeNumber(field.writeCell(value, encoder, offset), encoder, offset);
     }
 
     @Override
@@ -180,9 +181,8 @@ final class CellFields {
   }
 
   /** A handle of the interface's own method would check its receiver's type in each call. */
-  static void storeCell(Field field, Object value, Encoder encoder, int cellOffset) {
-    long cell = field.writeCell(value, encoder, cellOffset);
-    Encoder.LONG.set(encoder.getArray(), cellOffset, cell);
+  static long computeCell(Field field, Object value, Encoder encoder, int cellOffset) {
+    return field.writeCell(value, encoder, cellOffset);
   }
 
   static Object loadCell(Field field, Decoder decoder) {

@@ -23,11 +23,11 @@ record CellHandles(List<Column> columns, MethodHandle writer, MethodHandle reade
           CellHandles.class, "storeNumber", void.class, long.class, Encoder.class, int.class);
   private static final MethodHandle LOAD_NUMBER =
       CodecHandles.findVirtual(Decoder.class, "readLong", long.class);
-  private static final MethodHandle STORE_CELL =
+  private static final MethodHandle COMPUTE_CELL =
       findStatic(
           CellFields.class,
-          "storeCell",
-          void.class,
+          "computeCell",
+          long.class,
           CellFields.Field.class,
           Object.class,
           Encoder.class,
@@ -86,8 +86,11 @@ record CellHandles(List<Column> columns, MethodHandle writer, MethodHandle reade
       }
       case Codec<?> other -> {
         CellFields.Field field = CellFields.createField(other);
-        yield new CellHandles(
-            List.of(field.describeColumn()), STORE_CELL.bindTo(field), LOAD_CELL.bindTo(field));
+        MethodHandle writer =
+            MethodHandles.foldArguments(
+                MethodHandles.dropArguments(STORE_NUMBER, 1, Object.class),
+                COMPUTE_CELL.bindTo(field));
+        yield new CellHandles(List.of(field.describeColumn()), writer, LOAD_CELL.bindTo(field));
       }
     };
   }

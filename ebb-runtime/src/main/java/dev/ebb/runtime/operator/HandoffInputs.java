@@ -2,6 +2,7 @@ package dev.ebb.runtime.operator;
 
 import dev.ebb.api.Message;
 import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.codec.CellLayout;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.DecodingException;
 import dev.ebb.runtime.eventtime.SendTime;
@@ -15,6 +16,7 @@ final class HandoffInputs {
   private final DeadLetterReplayer replayer;
   private final Decoder decoder;
   private @Nullable HandoffReader lastReader;
+  private @Nullable CellLayout lastLayout;
 
   HandoffInputs(
       ChainContext chain, @Nullable HandoffReader[] readersByLink, DeadLetterReplayer replayer) {
@@ -60,12 +62,13 @@ final class HandoffInputs {
     }
     HandoffRun run;
     try {
-      run = new HandoffRun(entry);
+      run = new HandoffRun(entry, lastLayout);
       run.openRows().close();
     } catch (DecodingException e) {
       rejectRun((int) HandoffHeader.getLinkIndex(header), entry, e);
       return 1;
     }
+    lastLayout = run.getForm().layout();
     return offerRun(run, cursor, maxCount);
   }
 

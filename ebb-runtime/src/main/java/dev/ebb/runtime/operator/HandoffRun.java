@@ -9,6 +9,7 @@ import dev.ebb.runtime.eventtime.SendTime;
 import dev.ebb.runtime.packing.CellBuffer;
 import dev.ebb.runtime.packing.ColumnPacker;
 import dev.ebb.runtime.packing.ColumnUnpacker;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Consecutive handoffs of one {@link HandoffForm} that are one entry of a slice, packed by column.
@@ -28,16 +29,22 @@ public final class HandoffRun {
 
   private int nextIndex;
 
-  /** Throws {@link DecodingException} if {@code entry} is malformed before its columns. */
-  HandoffRun(Bytes entry) {
+  /**
+   * Opens {@code entry} at its first handoff.
+   *
+   * @param likelyLayout spares parsing an equal one
+   * @throws DecodingException if {@code entry} is malformed before its columns
+   */
+  HandoffRun(Bytes entry, @Nullable CellLayout likelyLayout) {
     var decoder = new Decoder(entry);
     long header = decoder.readVarLong();
     SendTime sendTime = HandoffHeader.readSendTime(header, decoder);
-    form =
-        new HandoffForm(
-            (int) HandoffHeader.getLinkIndex(header),
-            sendTime,
-            CellLayout.parseDescriptor(decoder.readBytes()));
+    Bytes descriptor = decoder.readBytes();
+    CellLayout layout =
+        likelyLayout != null && likelyLayout.getDescriptor().equals(descriptor)
+            ? likelyLayout
+            : CellLayout.parseDescriptor(descriptor);
+    form = new HandoffForm((int) HandoffHeader.getLinkIndex(header), sendTime, layout);
     packedRows = decoder.readRaw(decoder.getRemaining());
     recordCount = ColumnUnpacker.readRowCount(new Decoder(packedRows));
   }

@@ -85,7 +85,7 @@ public final class ParsePrefix {
     if (batches == null) {
       return;
     }
-    var encoder = new Encoder(previousBatchBytes + 64);
+    var encoder = new Encoder(previousBatchBytes + previousBatchBytes / 4 + 64);
     if (!UserCode.tryRun(
         () -> last.outputs.listPorts().forEach(port -> port.encodeBatch(encoder)))) {
       recordedBatches = null; // Only a handoff may fail for a codec.

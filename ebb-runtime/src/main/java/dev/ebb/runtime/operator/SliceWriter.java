@@ -109,8 +109,7 @@ public final class SliceWriter {
       payload.writeRaw(array, handoffs.getOffset(indexes[start]), length);
       return start + 1;
     }
-    // Runs of equal size leave no short remainder.
-    int maxCount = Math.ceilDiv(end - start, Math.ceilDiv(end - start, rowOffsets.length));
+    int maxCount = Math.min(end - start, rowOffsets.length);
     int count = 0;
     int cellBytes = 0;
     for (int groupIndex = handoffs.getGroupIndex(indexes[start]); count < maxCount; count++) {

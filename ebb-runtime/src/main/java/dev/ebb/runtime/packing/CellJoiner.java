@@ -28,6 +28,7 @@ final class CellJoiner {
   /** The texts of all columns, each after its length. */
   private Encoder texts = new Encoder();
 
+  private final IntegerColumns.Reader integers = new IntegerColumns.Reader(CHUNK_RECORD_COUNT);
   private int textColumnBits;
 
   private CellJoiner() {}
@@ -73,7 +74,8 @@ final class CellJoiner {
         textColumnBits |= 1 << column;
       }
       case VARINT -> {
-        IntegerColumn.readColumn(input, cells, count);
+        integers.reset();
+        integers.readColumn(input, cells, count);
         encodeVarints(cells, count);
       }
     }

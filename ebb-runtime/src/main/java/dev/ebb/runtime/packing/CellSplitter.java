@@ -44,6 +44,7 @@ final class CellSplitter {
   /** The cursors after the current column, or negative for a record without a cell in it. */
   private int[] nextCursors = new int[CHUNK_RECORD_COUNT];
 
+  private final IntegerColumns.Writer integers = new IntegerColumns.Writer(CHUNK_RECORD_COUNT);
   private int activeCount;
   private int columnCount;
 
@@ -97,7 +98,11 @@ final class CellSplitter {
       case WORD -> WordColumn.writeColumn(cells, activeCount, output);
       case DECIMAL -> DecimalColumn.writeColumn(cells, activeCount, output);
       case TEXT -> TextColumn.writeColumn(array, cells, activeCount, output);
-      case VARINT -> IntegerColumn.writeColumn(cells, activeCount, output);
+      case VARINT -> {
+        integers.reset();
+        integers.addColumn(cells, activeCount, output);
+        integers.finishColumns(activeCount, output);
+      }
     }
   }
 

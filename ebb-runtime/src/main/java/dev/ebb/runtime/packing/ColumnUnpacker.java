@@ -13,8 +13,11 @@ import java.util.List;
 public final class ColumnUnpacker {
   private static final ThreadLocal<long[]> COLUMNS =
       ThreadLocal.withInitial(() -> new long[ColumnPacker.MAX_ROW_COUNT]);
+  private static final ThreadLocal<IntegerColumns.Reader> INTEGER_READERS =
+      ThreadLocal.withInitial(() -> new IntegerColumns.Reader(ColumnPacker.MAX_ROW_COUNT));
 
   private final long[] values = COLUMNS.get();
+  private final IntegerColumns.Reader integers = INTEGER_READERS.get();
   private final Decoder input;
   private final Encoder cells;
   private final int maxBytes;
@@ -52,11 +55,20 @@ public final class ColumnUnpacker {
 
   private void readTable(CellLayout layout, int tableOffset, int count) {
     int rowBytes = layout.getRowBytes();
+    integers.reset();
+    for (int index = 0; index < layout.getColumnCount(); index++) {
+      if (ColumnPacker.isInteger(layout.getColumn(index))) {
+        integers.readColumn(input, values, count);
+        scatterCells(tableOffset + Long.BYTES * index, rowBytes, count);
+      }
+    }
     for (int index = 0; index < layout.getColumnCount(); index++) {
       int firstOffset = tableOffset + Long.BYTES * index;
       CellLayout.Column column = layout.getColumn(index);
       switch (column.kind()) {
-        case SIGNED, UNSIGNED, BYTE, FLOAT -> IntegerColumn.readColumn(input, values, count);
+        case SIGNED, UNSIGNED, BYTE, FLOAT -> {
+          continue;
+        }
         case WORD -> WordColumn.readColumn(input, values, count);
         case DOUBLE -> DecimalColumn.readColumn(input, values, count);
         case TEXT -> readTexts(firstOffset, rowBytes, count);
@@ -112,8 +124,9 @@ public final class ColumnUnpacker {
     long[] values = this.values;
     NumberColumn.readColumn(input, values, count);
     int[] rowCounts = new int[variants.size()];
-    for (int row = 0; row < count; row++) {
-      rowCounts[checkRange(values[row], rowCounts.length - 1)]++;
+    for (int row = 0, runEnd; row < count; row = runEnd) {
+      runEnd = ColumnPacker.findRunEnd(values, row, count);
+      rowCounts[checkRange(values[row], rowCounts.length - 1)] += runEnd - row;
     }
     int[] widths = new int[rowCounts.length];
     int[] ends = new int[rowCounts.length];
@@ -122,10 +135,16 @@ public final class ColumnUnpacker {
       ends[variant] = allocateBytes(rowCounts[variant] * widths[variant]);
     }
     byte[] array = cells.getArray();
-    for (int row = 0, offset = firstOffset; row < count; row++, offset += rowBytes) {
+    for (int row = 0, offset = firstOffset; row < count; ) {
       int variant = (int) values[row];
-      Words.setWord(array, offset, CellLayout.createPointer(ends[variant] - offset, variant));
-      ends[variant] += widths[variant];
+      int width = widths[variant];
+      int target = ends[variant];
+      for (int runEnd = ColumnPacker.findRunEnd(values, row, count); row < runEnd; row++) {
+        Words.setWord(array, offset, CellLayout.createPointer(target - offset, variant));
+        offset += rowBytes;
+        target += width;
+      }
+      ends[variant] = target;
     }
     for (int variant = 0; variant < ends.length; variant++) {
       int rowCount = rowCounts[variant];

@@ -30,15 +30,23 @@ public final class DeltaColumn {
 
   /** Appends the first {@code count} of {@code values}, and overwrites them. */
   public static void writeColumn(long[] values, int count, Encoder output) {
-    for (int index = count - 1; index > 0; index--) {
-      values[index] -= values[index - 1];
-    }
+    takeDifferences(values, count);
     NumberColumn.writeColumn(values, count, output);
   }
 
   /** Reads what {@link #writeColumn} wrote into the first {@code count} of {@code values}. */
   public static void readColumn(Decoder input, long[] values, int count) {
     NumberColumn.readColumn(input, values, count);
+    sumDifferences(values, count);
+  }
+
+  static void takeDifferences(long[] values, int count) {
+    for (int index = count - 1; index > 0; index--) {
+      values[index] -= values[index - 1];
+    }
+  }
+
+  static void sumDifferences(long[] values, int count) {
     long sum = 0;
     for (int index = 0; index < count; index++) {
       sum += values[index];

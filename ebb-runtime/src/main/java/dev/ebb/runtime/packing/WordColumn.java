@@ -11,10 +11,17 @@ import dev.ebb.api.codec.Encoder;
 final class WordColumn {
   private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
+  private static final int SAMPLE_COUNT = 64;
+
   private WordColumn() {}
 
   /** Appends the first {@code count} of {@code values}, fewer than 2^16, and may overwrite them. */
   static void writeColumn(long[] values, int count, Encoder output) {
+    if (count > SAMPLE_COUNT && !hasManyRepeats(values, count)) {
+      output.writeVarLong(0);
+      NumberColumn.writeColumn(values, count, output);
+      return;
+    }
     int slotBits = Words.countBits(count) + 1;
     char[] indexesByHash = new char[1 << slotBits]; // A collision only repeats an entry.
     long[] dictionary = new long[count + 1];
@@ -51,5 +58,18 @@ final class WordColumn {
     for (int index = 0; index < count && dictionary.length > 0; index++) {
       values[index] = dictionary[NumberColumn.checkRange(values[index], dictionary.length - 1)];
     }
+  }
+
+  /** The repeats among some values grow with the square of their number. Fewer save too little. */
+  private static boolean hasManyRepeats(long[] values, int count) {
+    int slotBits = Words.countBits(SAMPLE_COUNT);
+    byte[] indexesByHash = new byte[1 << slotBits];
+    int repeatCount = 0;
+    for (int index = 1; index < SAMPLE_COUNT; index++) {
+      int slot = (int) ((values[index] * HASH_MULTIPLIER) >>> -slotBits);
+      repeatCount += values[indexesByHash[slot]] == values[index] ? 1 : 0;
+      indexesByHash[slot] = (byte) index;
+    }
+    return repeatCount * count >= SAMPLE_COUNT * SAMPLE_COUNT / 8;
   }
 }

@@ -73,7 +73,8 @@ class ColumnPackerTest {
   @Test
   void restoresEachValueAndItsUsualEncoding() {
     for (Subject subject : SUBJECTS) {
-      for (int rowCount : new int[] {1, 7, 8, 33, 1 + random.nextInt(511), 512}) {
+      for (int rowCount :
+          new int[] {1, 7, 8, 33, 1 + random.nextInt(500), ColumnPacker.MAX_ROW_COUNT}) {
         List<Object> values = generateValues(subject, rowCount);
         var input = new Decoder(Bytes.wrap(packValues(subject, values)));
         CellLayout layout = CellLayout.parseDescriptor(subject.cells.layout().getDescriptor());

@@ -3,8 +3,8 @@ package dev.ebb.worker.output;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.runtime.operator.HandoffBuffer;
 import dev.ebb.runtime.operator.SliceWriter;
-import java.util.Queue;
-import java.util.concurrent.ArrayBlockingQueue;
+import java.util.Deque;
+import java.util.concurrent.LinkedBlockingDeque;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,8 +12,11 @@ import org.jspecify.annotations.Nullable;
  * its channel would miss the CPU's cache, since other tasks run between a block's batches.
  */
 final class OpenHandoffs {
-  /** Few of a worker's tasks are in a large block at once, and the others need no buffer. */
-  private static final Queue<HandoffBuffer> SPARE_BUFFERS = new ArrayBlockingQueue<>(16);
+  /**
+   * Few of a worker's tasks are in a large block at once, and the others need no buffer. The one
+   * that was returned last is the most likely to be in the CPU's cache.
+   */
+  private static final Deque<HandoffBuffer> SPARE_BUFFERS = new LinkedBlockingDeque<>(16);
 
   private @Nullable HandoffBuffer records;
 
@@ -37,12 +40,12 @@ final class OpenHandoffs {
     SliceWriter.writeSlices(buffer, consumer);
     records = null;
     buffer.clear();
-    SPARE_BUFFERS.offer(buffer);
+    SPARE_BUFFERS.offerFirst(buffer);
   }
 
   private HandoffBuffer getBuffer() {
     if (records == null) {
-      HandoffBuffer spare = SPARE_BUFFERS.poll();
+      HandoffBuffer spare = SPARE_BUFFERS.pollFirst();
       records = spare == null ? new HandoffBuffer() : spare;
     }
     return records;
