@@ -31,7 +31,7 @@ public final class BackgroundScheduler implements AutoCloseable {
   /** Overdue steps delay the others by at most this long after the last of them. */
   private static final long MAX_DEBT_NANOS = Duration.ofSeconds(1).toNanos();
 
-  private static final long IDLE_POLL_NANOS = Duration.ofMillis(2).toNanos();
+  static final long IDLE_POLL_NANOS = Duration.ofMillis(2).toNanos();
 
   /** What the worker's tasks need of its loop. */
   public enum Foreground {
@@ -76,6 +76,7 @@ public final class BackgroundScheduler implements AutoCloseable {
   private Supplier<Foreground> foreground = () -> Foreground.IDLE;
   private Cancellable timer = () -> {};
   private double budgetShare = MAX_LOAD;
+  private double workerLoad;
   private long nextStartNanos;
 
   /** The time of the next step at {@link #RESERVED_SHARE}. */
@@ -120,6 +121,7 @@ public final class BackgroundScheduler implements AutoCloseable {
    */
   public void setWorkerLoad(double load) {
     long nowNanos = getElapsedNanos();
+    workerLoad = load;
     long intervalNanos = Math.max(nowNanos - intervalStartNanos, 1);
     double usedShare =
         (double) intervalCostNanos
@@ -132,6 +134,11 @@ public final class BackgroundScheduler implements AutoCloseable {
     intervalWaitNanos = 0;
   }
 
+  /** Returns the latest argument of {@link #setWorkerLoad}. */
+  public double getWorkerLoad() {
+    return workerLoad;
+  }
+
   /** Returns whether the worker leaves more time unused than the reserved share. */
   public boolean hasSpareTime() {
     return budgetShare > RESERVED_SHARE;
@@ -142,6 +149,10 @@ public final class BackgroundScheduler implements AutoCloseable {
   public void close() {
     isClosed = true;
     timer.cancel();
+  }
+
+  boolean isClosed() {
+    return isClosed;
   }
 
   long getElapsedNanos() {

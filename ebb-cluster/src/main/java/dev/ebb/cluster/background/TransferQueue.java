@@ -17,10 +17,14 @@ public final class TransferQueue {
   /** A request or a message costs as much as this many bytes. */
   private static final long OVERHEAD_BYTES = 16 << 10;
 
+  /** A migration's steps take up to two thirds of the time in which no task is runnable. */
+  private static final long IDLE_NANOS_PER_BYTE = BackgroundJob.TRANSFER_NANOS_PER_BYTE * 3 / 2;
+
   /** What waits for a transfer, most urgent first. */
   public enum Urgency {
     /** A task that does not run. It is not paced. */
     RECOVERY,
+    /** A move. Beyond the budget, it takes idle time. */
     MIGRATION,
     /** A standby, which cannot be promoted without it. */
     STANDBY,
@@ -85,6 +89,7 @@ public final class TransferQueue {
       new TreeSet<>(
           Comparator.comparing(Transfer::getUrgency).thenComparingLong(each -> each.number));
   private Cancellable nextStep = () -> {};
+  private Cancellable idleStep = () -> {};
   private long transferCount;
   private long stepStartNanos;
   private long stepBytes;
@@ -108,6 +113,7 @@ public final class TransferQueue {
 
   private void scheduleStep() {
     nextStep.cancel();
+    idleStep.cancel();
     if (waitingTransfers.isEmpty()) {
       return;
     }
@@ -123,6 +129,25 @@ public final class TransferQueue {
             : stepStartNanos + stepBytes * BackgroundJob.MAX_NANOS_PER_BYTE;
     Priority priority = isPrefetch ? Priority.PREFETCH : Priority.MIGRATION;
     nextStep = scheduler.submitStep(priority, deadlineNanos, /* costNanos= */ 0, this::runStep);
+    if (waitingTransfers.getFirst().urgency == Urgency.MIGRATION) {
+      long startNanos = stepStartNanos + stepBytes * IDLE_NANOS_PER_BYTE;
+      scheduleIdleStep(Math.max(0, startNanos - scheduler.getElapsedNanos()));
+    }
+  }
+
+  private void scheduleIdleStep(long delayNanos) {
+    idleStep = loop.schedule(Duration.ofNanos(delayNanos), this::runStepIfIdle);
+  }
+
+  private void runStepIfIdle() {
+    if (scheduler.isClosed()) {
+      return;
+    }
+    if (scheduler.hasRunnableTasks()) {
+      scheduleIdleStep(BackgroundScheduler.IDLE_POLL_NANOS);
+    } else {
+      runStep();
+    }
   }
 
   private void runStep() {

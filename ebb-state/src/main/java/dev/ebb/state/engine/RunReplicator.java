@@ -20,6 +20,14 @@ final class RunReplicator {
 
   private static final int MAX_CHUNK_COUNT = 4;
 
+  /**
+   * Above this load, copies keep to 0.5 MB/s. They would fill every worker for hours, and the
+   * kernel's part of their cost looks like demand to the planner.
+   */
+  private static final double MAX_FULL_RATE_LOAD = 0.5;
+
+  private static final long LOADED_NANOS_PER_BYTE = 10 * BackgroundJob.MAX_NANOS_PER_BYTE;
+
   /** An owner's run may have no other copy, and most lookups end in the small, new runs. */
   private static final Comparator<Candidate> COPY_ORDER =
       Comparator.comparing(Candidate::isStandby)
@@ -83,10 +91,14 @@ final class RunReplicator {
       chunkCount++;
     }
     // An idle worker's budget would allow bursts that delay its log and the tasks of its peers.
+    long nanosPerByte =
+        services.scheduler().getWorkerLoad() <= MAX_FULL_RATE_LOAD
+            ? BackgroundJob.MAX_NANOS_PER_BYTE
+            : LOADED_NANOS_PER_BYTE;
     services
         .background()
         .schedule(
-            Duration.ofNanos(byteCount * BackgroundJob.MAX_NANOS_PER_BYTE),
+            Duration.ofNanos(byteCount * nanosPerByte),
             () -> {
               isWaiting = false;
               submitChunk();

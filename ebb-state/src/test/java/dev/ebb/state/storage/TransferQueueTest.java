@@ -55,6 +55,20 @@ final class TransferQueueTest {
   }
 
   @Test
+  void onlyAMigrationTakesIdleTimeBeyondTheBudget() {
+    scheduler.setForeground(() -> Foreground.IDLE);
+    Transfer transfer = createTransfer(Urgency.STANDBY);
+    sendChunks(transfer, "part", 1000);
+    simulation.runFor(Duration.ofSeconds(1));
+    assertThat(chunks).hasSizeBetween(17, 20);
+
+    chunks.clear();
+    transfer.setUrgency(Urgency.MIGRATION);
+    simulation.runFor(Duration.ofSeconds(1));
+    assertThat(chunks).hasSizeBetween(150, 170);
+  }
+
+  @Test
   void workerWithoutTasksIsNotPaced() {
     scheduler.setForeground(() -> Foreground.NO_TASKS);
     sendChunks(createTransfer(Urgency.PREFETCH), "part", 100);

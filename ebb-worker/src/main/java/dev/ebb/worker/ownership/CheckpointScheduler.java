@@ -6,17 +6,18 @@ import dev.ebb.cluster.background.BackgroundScheduler.Priority;
 import dev.ebb.worker.commit.ScanPacer;
 import dev.ebb.worker.scheduler.CatchUpGate;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Starts a worker's checkpoint rounds. It captures the tasks one by one, so that their copies never
- * stall the loop together. A task that ends its block too late for a round gets a further one.
+ * Starts a worker's checkpoint rounds. It captures the tasks one by one, with pauses unless
+ * something waits for the round. A task that ends its block too late for a round gets a further
+ * one.
  */
 final class CheckpointScheduler {
   /** Bounds the rate of object-store writes, unless a task is urgent. */
@@ -49,16 +50,18 @@ final class CheckpointScheduler {
   private final CatchUpGate roundGate;
   private final List<TaskCheckpointer> checkpointers = new ArrayList<>();
   private final Set<TaskCheckpointer> awaitedTasks = new HashSet<>();
+  private final ArrayDeque<TaskCheckpointer> unrequestedTasks = new ArrayDeque<>();
 
   /** The tasks that a round has locked, and captures at the end of their blocks. */
   private final Set<TaskCheckpointer> pendingCaptures = new HashSet<>();
 
   private final List<CheckpointRound> closedRounds = new ArrayList<>();
   private @Nullable CheckpointRound openRound;
+  private final CapturePacer pacer = new CapturePacer();
   private final ScanPacer scans = new ScanPacer();
   private long roundCount;
   private long startNanos;
-  private boolean isRequestingCaptures;
+  private boolean isPaused;
   private long lastRequestNanos;
   private long memberChangeNanos;
   private long arrivalNanos;
@@ -114,7 +117,10 @@ final class CheckpointScheduler {
     if (isScanDue) {
       checkpointers.removeIf(checkpointer -> checkpointer.getOwnedTask().isClosed());
     }
-    if (!isRequestingCaptures && nowNanos - lastRequestNanos > BLOCK_END_TIMEOUT_NANOS) {
+    if (isPaused && (pacer.isCaptureDue(nowNanos) || (isScanDue && isRoundAwaited()))) {
+      resumeCaptures();
+    }
+    if (unrequestedTasks.isEmpty() && nowNanos - lastRequestNanos > BLOCK_END_TIMEOUT_NANOS) {
       awaitedTasks.clear();
     }
     closeRoundIfCaptured();
@@ -163,27 +169,46 @@ final class CheckpointScheduler {
   }
 
   private void startRound(long nowNanos) {
+    long totalBytes =
+        checkpointers.stream().mapToLong(TaskCheckpointer::estimateCaptureBytes).sum();
+    pacer.startRound(nowNanos, Math.min(nowNanos - startNanos, maxIntervalNanos), totalBytes);
     startNanos = nowNanos;
     intervalFactor = worker.loop().getRandom().nextDouble(0.9, 1);
-    BackgroundJob job = worker.background().createJob(Priority.CHECKPOINT);
-    job.setDeadline(CAPTURE_TIMEOUT, checkpointers.size() * CAPTURE_COST_NANOS);
     awaitedTasks.addAll(checkpointers);
-    isRequestingCaptures = true;
-    submitCaptures(job, listCheckpointers().iterator());
+    unrequestedTasks.addAll(checkpointers);
+    resumeCaptures();
   }
 
-  private void submitCaptures(BackgroundJob job, Iterator<TaskCheckpointer> remaining) {
+  private boolean isRoundAwaited() {
+    return checkpointers.stream()
+        .filter(task -> !task.getOwnedTask().isClosed())
+        .anyMatch(task -> task.isUrgent() || task.getOwnedTask().isAwaitedByBackup());
+  }
+
+  private void resumeCaptures() {
+    isPaused = false;
+    if (isRoundAwaited()) {
+      pacer.stopPausing(worker.loop().getNanoTime());
+    }
+    BackgroundJob job = worker.background().createJob(Priority.CHECKPOINT);
+    job.setDeadline(CAPTURE_TIMEOUT, unrequestedTasks.size() * CAPTURE_COST_NANOS);
+    submitCaptures(job);
+  }
+
+  private void submitCaptures(BackgroundJob job) {
     job.submitStep(
         CAPTURE_COST_NANOS,
         () -> {
           long endNanos = worker.loop().getNanoTime() + CAPTURE_COST_NANOS;
           do {
-            requestCapture(remaining.next());
-          } while (remaining.hasNext() && worker.loop().getNanoTime() - endNanos < 0);
-          lastRequestNanos = worker.loop().getNanoTime();
-          isRequestingCaptures = remaining.hasNext();
-          if (isRequestingCaptures) {
-            submitCaptures(job, remaining);
+            TaskCheckpointer next = unrequestedTasks.remove();
+            pacer.recordCapture(next.estimateCaptureBytes());
+            requestCapture(next);
+            lastRequestNanos = worker.loop().getNanoTime();
+            isPaused = !unrequestedTasks.isEmpty() && !pacer.isCaptureDue(lastRequestNanos);
+          } while (!unrequestedTasks.isEmpty() && !isPaused && lastRequestNanos - endNanos < 0);
+          if (!unrequestedTasks.isEmpty() && !isPaused) {
+            submitCaptures(job);
           }
         });
   }

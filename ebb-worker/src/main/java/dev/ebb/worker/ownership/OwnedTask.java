@@ -172,6 +172,11 @@ public final class OwnedTask {
     }
   }
 
+  /** Returns whether a backup waits for the task's checkpoint, or has captured it. */
+  boolean isAwaitedByBackup() {
+    return isInBackup || !lockWaiters.isEmpty();
+  }
+
   boolean isLocked() {
     return isLocked;
   }

@@ -36,6 +36,7 @@ final class TaskCheckpointer {
   private final Task task;
   private final WorkerServices worker;
   private long capturedExecutionNanos;
+  private long capturedWrittenBytes;
   private long committedBlockNumber = -1;
   private long committedFirstUnprocessedNumber;
   private long committedLogIndex = -1;
@@ -92,6 +93,11 @@ final class TaskCheckpointer {
     return task.getTurns().getTotalExecutionNanos() - capturedExecutionNanos;
   }
 
+  /** Returns about how many bytes the next capture has to save. */
+  long estimateCaptureBytes() {
+    return canCapture() ? Math.max(0, task.getStore().getWrittenBytes() - capturedWrittenBytes) : 0;
+  }
+
   /** Has the next capture write a manifest, whose name {@code onCommitted} gets once committed. */
   void requireManifest(Consumer<String> onCommitted) {
     commitListener = onCommitted;
@@ -103,6 +109,7 @@ final class TaskCheckpointer {
     task.getExecutor().getChangelogRecorder().onCheckpointCaptured(snapshot);
     capturedVersion = task.getExecutor().getVersion();
     capturedExecutionNanos = task.getTurns().getTotalExecutionNanos();
+    capturedWrittenBytes = task.getStore().getWrittenBytes();
     task.getStore().prepareCheckpoints(isSparse);
     String parent = owned.getCheckpoint();
     // Every block after the snapshot will be in this entry or a later one.
