@@ -81,7 +81,7 @@ inline replayLog(firstBlock, firstStoreId, isOtherSeries) {
 active proctype Task() {
 end:
   do
-  /* Task.verifyBlock */
+  /* BlockExecutor.verifyBlock */
   :: d_step {
        processedEnd < BLOCK_COUNT;
        blocks[processedEnd].base = seriesBase;

@@ -8,7 +8,6 @@ import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.Network;
 import dev.ebb.cluster.metadata.Member;
-import dev.ebb.coordinator.failure.ClientReachability;
 import dev.ebb.coordinator.failure.LeadershipHandover;
 import dev.ebb.coordinator.failure.PartitionResolver;
 import dev.ebb.coordinator.failure.Quarantine;
@@ -64,7 +63,6 @@ final class FailureDetector implements AutoCloseable {
   private final Quarantine quarantine;
   private final PartitionResolver partitions;
   private final SilenceMonitor silences;
-  private final ClientReachability clients;
   private final LeadershipHandover handover;
   private final NodeProblems problems;
   private final Cancellable timer;
@@ -124,7 +122,6 @@ final class FailureDetector implements AutoCloseable {
     this.partitions =
         new PartitionResolver(loop, quarantine, fencer::getFailureRecency, this::probeOtherLinks);
     this.silences = new SilenceMonitor(loop, network, membership, quarantine);
-    this.clients = new ClientReachability(state, quarantine);
     for (Member member : membership.getMembers()) {
       boolean wasLeader = member.getNodeId().equals(previousLeader);
       nodes.put(
@@ -148,10 +145,6 @@ final class FailureDetector implements AutoCloseable {
 
   NodeProblems getProblems() {
     return problems;
-  }
-
-  ClientReachability getClientReachability() {
-    return clients;
   }
 
   Quarantine getQuarantine() {
@@ -325,11 +318,9 @@ final class FailureDetector implements AutoCloseable {
       return;
     }
     quarantine.admitNodes();
-    var candidates = new HashSet<>(clients.checkWorkers(clockMs, this::isResponsive));
     Optional<Incarnation> cutOffNode = partitions.resolvePartition(this::isResponsive);
-    cutOffNode.ifPresent(candidates::add);
     cutOffNode.ifPresent(this::handOverIfLocal);
-    prepareEvictions(candidates);
+    prepareEvictions(cutOffNode.map(Set::of).orElse(Set.of()));
     var likelyFailures = new HashSet<Incarnation>();
     for (var entry : List.copyOf(nodes.entrySet())) {
       Liveness node = entry.getValue();

@@ -222,6 +222,7 @@ final class Leader implements Sessions.WorkerListener, AutoCloseable {
     recovery.findStartupWait(createPolicy()).ifPresent(waits::add);
     waits.addAll(metadataRecovery.describeWaits());
     waits.addAll(detector.describeWaits());
+    waits.addAll(sessions.describeWaits());
     monitor.describeWait().ifPresent(waits::add);
     waits.addAll(tableLoads.describeWaits());
     waits.addAll(monitor.sumCounters().describeOverflows());

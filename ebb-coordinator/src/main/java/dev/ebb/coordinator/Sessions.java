@@ -66,6 +66,7 @@ final class Sessions implements Receiver<ControlMessage>, FailureDetector.Messen
   private final ConnectorSupervisor connectors;
   private final ClockRecorder clockRecorder;
   private final ClockQuorum clocks;
+  private final DetourRelay detours;
   private final WorkerListener listener;
   private final Supplier<Duration> flushInterval;
   private final LongSupplier uploadedVersion;
@@ -127,9 +128,19 @@ final class Sessions implements Receiver<ControlMessage>, FailureDetector.Messen
     announcedConnectors = connectors.createAnnouncement();
     this.listener = listener;
     this.flushInterval = flushInterval;
+    detours =
+        new DetourRelay(
+            loop,
+            state.getMembership(),
+            this::send,
+            message -> sessions.keySet().forEach(connection -> connection.send(message)));
     clockRecorder = new ClockRecorder(loop, state, proposer);
     clocks = new ClockQuorum(loop.getClusterClock(), expectedNodes, getMonotonicMs());
     this.timer = loop.schedulePeriodically(IDLE_TIMEOUT, this::closeIdleSessions);
+  }
+
+  List<String> describeWaits() {
+    return detours.describeWaits();
   }
 
   boolean isConnected(Incarnation incarnation) {
@@ -186,8 +197,10 @@ final class Sessions implements Receiver<ControlMessage>, FailureDetector.Messen
   }
 
   void broadcast(ClusterState.Changes changes) {
-    detector.getClientReachability().recordRoutes(changes.routes());
     changes.members().forEach(member -> changedMembers.put(member.getNodeId(), member));
+    changes.members().stream()
+        .filter(member -> member.status() == Member.Status.FENCED)
+        .forEach(member -> detours.setDetours(member.getIncarnation(), List.of()));
     changes.routes().forEach(route -> changedRoutes.put(route.task(), route));
     for (Ownership record : changes.records()) {
       sessionsByNode
@@ -226,6 +239,7 @@ final class Sessions implements Receiver<ControlMessage>, FailureDetector.Messen
       if (nodeSessions.isEmpty()) {
         sessionsByNode.remove(session.incarnation);
         detector.recordDisconnection(session.incarnation);
+        detours.setDetours(session.incarnation, List.of());
       }
     }
   }
@@ -256,6 +270,7 @@ final class Sessions implements Receiver<ControlMessage>, FailureDetector.Messen
                 : detector.getQuarantine().listCutOffPeers(session.incarnation.node()),
             createUpdate(session, members, state.getOwnerships().listRoutes(), List.of())));
     session.connection.send(silentNodes);
+    session.connection.send(detours.createAnnouncement());
     if (loadingTables != null) {
       session.connection.send(loadingTables);
     }
@@ -270,17 +285,17 @@ final class Sessions implements Receiver<ControlMessage>, FailureDetector.Messen
         }
         scheduleAnswer(session);
       }
-      case Report report when session.incarnation != null -> {
-        detector.getClientReachability().recordReport(session.incarnation, report.report());
-        listener.onReport(session.incarnation, report);
-      }
+      case Report report when session.incarnation != null ->
+          listener.onReport(session.incarnation, report);
       case ControlMessage.Unreachable report when session.incarnation != null ->
           detector.recordUnreachable(session.incarnation, report);
       case ControlMessage.Suspect(Incarnation replica, long silenceMs)
           when session.incarnation != null ->
           detector.recordSuspicion(replica, silenceMs);
-      case ControlMessage.ClientActivity activity when session.incarnation != null ->
-          detector.getClientReachability().recordActivity(session.incarnation, activity);
+      case ControlMessage.Referrals(var referrals) when session.incarnation != null ->
+          detours.addReferrals(referrals);
+      case ControlMessage.Detours(var referrals) when session.incarnation != null ->
+          detours.setDetours(session.incarnation, referrals);
       case ControlMessage.MigrationAborted abort -> listener.onMigrationAborted(abort);
       case ControlMessage.Overloaded overload when session.incarnation != null ->
           listener.onOverloaded(session.incarnation, overload);

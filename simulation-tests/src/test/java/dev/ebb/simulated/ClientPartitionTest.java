@@ -32,7 +32,7 @@ class ClientPartitionTest {
   private static final List<Duration> MAX_BACKOFFS =
       List.of(Duration.ofMillis(200), Duration.ofSeconds(10));
 
-  /** The shortest block ends before a quarantine. */
+  /** The shortest block ends before a detour starts. */
   @ParameterizedTest(name = "a block of {0} ms")
   @ValueSource(longs = {2200, 10_000, 40_000})
   void makesNoRecordLate(long blockMs) {

@@ -10,6 +10,7 @@ import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.cluster.NodeId;
+import dev.ebb.cluster.control.Referral;
 import dev.ebb.cluster.metadata.Member;
 import dev.ebb.simulated.client.SimulatedClient;
 import dev.ebb.simulated.cluster.ClusterConfig;
@@ -32,9 +33,9 @@ import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Delays are in virtual time, from an event's creation to its output. */
 class GrayFailureTest {
@@ -46,6 +47,12 @@ class GrayFailureTest {
   private SimulatedCluster cluster;
   private SimulatedClient client;
   private Faults faults;
+
+  private enum ClientFault {
+    LOST_PACKETS,
+    RESET,
+    HUNG_PROXY
+  }
 
   private enum LinkFault {
     BOTH_WAYS,
@@ -192,187 +199,98 @@ class GrayFailureTest {
     assertThat(listFencedNodes()).containsExactly(getNode(4), getNode(5));
   }
 
-  @Test
-  void oneClientHostExcludesOnlyOneWorker() {
+  @ParameterizedTest
+  @EnumSource
+  void forwardsRequestsToAWorkerThatNoClientReaches(ClientFault fault) {
     startCluster(6);
-    faults.blockClients(getNode(4), FOREVER);
-    simulation.runFor(MAX_DELAY);
-    assertThat(listWaits())
-        .contains("node-4 is quarantined: no client reaches it, and test keeps trying");
 
-    faults.blockClients(getNode(5), FOREVER);
-    simulation.runFor(Duration.ofSeconds(20));
-
-    assertThat(listFencedNodes()).containsExactly(getNode(4));
-    verifyRepair();
+    verifyDetour(fault, getNode(4));
   }
 
-  @Test
-  void quarantinesAWorkerAgainIfClientsStillCannotReachIt() {
+  @ParameterizedTest
+  @EnumSource
+  void forwardsRequestsWhileAnotherWorkerDelaysItsProducers(ClientFault fault) {
     startCluster(6);
-    faults.blockClients(getNode(4), FOREVER);
-    cluster.waitUntil("it is fenced", () -> !listFencedNodes().isEmpty());
-    cluster.waitUntil("it joins again", () -> listFencedNodes().isEmpty());
+    delayProducers(getNode(5));
 
-    cluster.waitUntil("it is fenced again", () -> !listFencedNodes().isEmpty());
-
-    assertThat(cluster.tryWaitUntil(() -> listFencedNodes().isEmpty(), Duration.ofSeconds(50)))
-        .isFalse();
-    verifyOutputs();
-  }
-
-  @Test
-  void quarantinesAWorkerWhoseClientConnectionsAreRefused() {
-    startCluster(6);
-
-    getNode(4).disconnectClients();
+    injectFault(fault, getNode(4));
+    startLookups(getNode(6), getNode(4));
     simulation.runFor(MAX_DELAY);
 
+    assertThat(cluster.findStatus().orElseThrow().throttledBatches()).isPositive();
     assertThat(listWaits())
-        .contains("node-4 is quarantined: no client reaches it, and test keeps trying");
-    verifyOutputs();
+        .contains(describeDetour(getNode(4)))
+        .doesNotContain(describeDetour(getNode(5)));
+    assertThat(listFencedNodes()).doesNotContain(getNode(4));
   }
 
-  @Test
-  void quarantinesAWorkerBehindAProxyThatAnswersOnlyProbes() {
-    startCluster(6);
-
-    getNode(4).stallClients();
-    simulation.runFor(Duration.ofSeconds(25));
-
-    assertThat(listWaits())
-        .contains("node-4 is quarantined: no client reaches it, and test keeps trying");
-    verifyOutputs();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "A reset or a proxy's exit looks like the end of the clients, while another polls",
-      withExceptions = AssertionError.class)
-  void quarantinesAWorkerWithAllOfTheInputAfterItsProxyExits() {
-    SimulatedNode node = startClusterWithOneShard(/* hasInput= */ true);
-
-    node.disconnectClients();
-    simulation.runFor(Duration.ofSeconds(25));
-
-    assertThat(listFencedNodes()).containsExactly(node);
-  }
-
-  @ParameterizedTest(name = "it has the input: {0}")
-  @ValueSource(booleans = {true, false})
-  void keepsAWorkerWhoseClientsEndWhileOthersWithTheirIdRefresh(boolean hasInput) {
+  @ParameterizedTest(name = "{0}, it has the input: {1}")
+  @CsvSource({"RESET, true", "RESET, false", "HUNG_PROXY, true", "HUNG_PROXY, false"})
+  void forwardsRequestsToAWorkerWithAllOrNoneOfTheInput(ClientFault fault, boolean hasInput) {
     SimulatedNode node = startClusterWithOneShard(hasInput);
 
-    verifyTolerance(node::disconnectClients);
+    injectFault(fault, node);
+    verifyTolerance(() -> {});
+
+    assertThat(listWaits()).contains(describeDetour(node));
+    verifyOutputs();
   }
 
   @Test
-  void keepsAWorkerWhoseClientsDisconnectAtTheEndOfTheLoad() {
+  void forwardsRequestsToSeveralWorkersThatNoClientReaches() {
     startCluster(6);
 
-    // The consumers of its partitions then poll the other workers for metadata.
-    verifyTolerance(
-        () -> {
-          client.setActiveKeyCount(0);
-          getNode(4).disconnectClients();
-        });
+    verifyTolerance(() -> List.of(getNode(4), getNode(5)).forEach(SimulatedNode::stallClients));
+
+    assertThat(listWaits()).contains(describeDetour(getNode(4)), describeDetour(getNode(5)));
+    verifyOutputs();
   }
 
   @Test
-  void keepsAWorkerThatAnotherClientReaches() {
+  void startsALongerDetourIfClientsStillCannotReachTheWorker() {
     startCluster(6);
-    cluster
-        .getLoop()
-        .schedulePeriodically(
-            Duration.ofMillis(500),
-            () ->
-                getNode(4)
-                    .call(
-                        service ->
-                            service
-                                .getClientObserver()
-                                .onBytesReceived(getNode(4).getClientPath())));
-
-    verifyTolerance(() -> faults.blockClients(getNode(4), FOREVER));
-  }
-
-  @Test
-  void keepsASilentWorkerWhileAnotherDelaysItsProducers() {
-    startCluster(6);
-    delayProducers(getNode(5));
-
-    getNode(4).disconnectClients();
-    startMetadataRefreshes(getNode(6));
-    simulation.runFor(MAX_DELAY);
-
-    assertThat(cluster.findStatus().orElseThrow().throttledBatches()).isPositive();
-    assertThat(listFencedNodes()).doesNotContain(getNode(4));
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "Clients with timeouts of up to 4 s refresh their metadata too late",
-      withExceptions = AssertionError.class)
-  void quarantinesAWorkerWhoseProbesFailWhileAnotherDelaysItsProducers() {
-    startCluster(6);
-    delayProducers(getNode(5));
-
     faults.blockClients(getNode(4), FOREVER);
+    simulation.runFor(Duration.ofSeconds(40));
+
+    for (int second = 0; second < 45; second += 5) {
+      assertThat(listWaits()).contains(describeDetour(getNode(4)));
+      simulation.runFor(Duration.ofSeconds(5));
+    }
+    verifyOutputs();
+  }
+
+  @Test
+  void endsADetourWhenAClientReachesTheWorker() {
+    startCluster(6);
+    faults.blockClients(getNode(4), MAX_DELAY.multipliedBy(2));
+    simulation.runFor(MAX_DELAY);
+    assertThat(listWaits()).contains(describeDetour(getNode(4)));
+
+    // The client rereads records at every worker.
+    simulation.runFor(MAX_DELAY.plusSeconds(1));
+
+    assertThat(listWaits()).doesNotContain(describeDetour(getNode(4)));
+    verifyOutputs();
+  }
+
+  @Test
+  void continuesADetourUnderANewLeader() {
+    startCluster(6);
+    verifyDetour(ClientFault.RESET, getNode(4));
+
+    cluster.getLeader().stop(Machine::kill);
     simulation.runFor(MAX_DELAY);
 
-    assertThat(cluster.findStatus().orElseThrow().throttledBatches()).isPositive();
-    assertThat(listFencedNodes()).containsExactly(getNode(4));
+    assertThat(listWaits()).contains(describeDetour(getNode(4)));
   }
 
   @Test
-  void quarantinesAWorkerWhoseProbesFailBesideDelaysAndFrequentRefreshes() {
-    startCluster(6);
-    delayProducers(getNode(5));
-
-    faults.blockClients(getNode(4), FOREVER);
-    startMetadataRefreshes(getNode(6));
-    simulation.runFor(MAX_DELAY);
-
-    assertThat(cluster.findStatus().orElseThrow().throttledBatches()).isPositive();
-    assertThat(listFencedNodes()).containsExactly(getNode(4));
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "A hung proxy looks like clients that time out on a working path",
-      withExceptions = AssertionError.class)
-  void quarantinesAWorkerBehindAHungProxyWithinTheBound() {
+  void startsNoDetourForAWorkerThatClientsReach() {
     startCluster(6);
 
-    getNode(4).stallClients();
-    simulation.runFor(MAX_DELAY);
+    verifyTolerance(() -> startLookups(getNode(6), getNode(4)));
 
-    assertThat(listFencedNodes()).containsExactly(getNode(4));
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "Lost connections look like the end of the consumers",
-      withExceptions = AssertionError.class)
-  void quarantinesAWorkerWithoutInputAfterItsClientsAreDisconnected() {
-    SimulatedNode node = startClusterWithOneShard(/* hasInput= */ false);
-
-    node.disconnectClients();
-    simulation.runFor(Duration.ofSeconds(12));
-
-    assertThat(listFencedNodes()).containsExactly(node);
-  }
-
-  @Test
-  void keepsAWorkerWithStalledClientsWhileAnotherDelaysItsProducers() {
-    startCluster(6);
-    delayProducers(getNode(5));
-
-    getNode(4).stallClients();
-    simulation.runFor(Duration.ofSeconds(10));
-
-    assertThat(cluster.findStatus().orElseThrow().throttledBatches()).isPositive();
-    assertThat(listFencedNodes()).doesNotContain(getNode(4));
+    assertThat(listWaits()).doesNotContain(describeDetour(getNode(4)));
   }
 
   @Test
@@ -432,20 +350,6 @@ class GrayFailureTest {
   }
 
   @Test
-  void keepsAWorkerWhoseClientsTimeOutOnAWorkingPath() {
-    startCluster(6);
-
-    verifyTolerance(getNode(4)::stallClients);
-  }
-
-  @Test
-  void keepsTheWorkersOfAStarvedClientThatSendsOnlyToOthers() {
-    startCluster(6);
-
-    verifyTolerance(() -> List.of(getNode(4), getNode(5)).forEach(SimulatedNode::stallClients));
-  }
-
-  @Test
   void evictsAWorkerWhoseNetworkDelaysPackets() {
     startCluster(6);
     List<SimulatedNode> others = cluster.listNodes(node -> !node.equals(getNode(4)));
@@ -458,13 +362,45 @@ class GrayFailureTest {
   }
 
   /** Adds a client with a timeout of 1 s. The others' random timeouts reach 4 s. */
-  private void startMetadataRefreshes(SimulatedNode node) {
+  private void startLookups(SimulatedNode gateway, SimulatedNode leader) {
     cluster
         .getLoop()
         .schedulePeriodically(
             Duration.ofSeconds(1),
             () ->
-                node.call(service -> service.getClientObserver().onMetadataRefresh("test", "id")));
+                gateway.call(
+                    service ->
+                        service
+                            .getClientObserver()
+                            .onReferral(
+                                new Referral(
+                                    leader.getId(),
+                                    Referral.Kind.TOPIC,
+                                    service.getTopics().getFirst().name()))));
+  }
+
+  private void injectFault(ClientFault fault, SimulatedNode node) {
+    switch (fault) {
+      case LOST_PACKETS -> faults.blockClients(node, FOREVER);
+      case RESET -> node.disconnectClients();
+      case HUNG_PROXY -> node.stallClients();
+    }
+  }
+
+  /** Nobody is fenced, and all outputs arrive although the fault lasts. */
+  private void verifyDetour(ClientFault fault, SimulatedNode node) {
+    List<Member> members = listMembers();
+    injectFault(fault, node);
+
+    simulation.runFor(MAX_DELAY);
+
+    assertThat(listWaits()).contains(describeDetour(node));
+    verifyOutputs();
+    assertThat(listMembers()).isEqualTo(members);
+  }
+
+  private static String describeDetour(SimulatedNode node) {
+    return "no client reaches " + node.getId() + ", so other workers forward their requests";
   }
 
   private void delayProducers(SimulatedNode node) {

@@ -179,25 +179,12 @@ public sealed interface ControlMessage {
   record Coordinators(Map<NodeId, Address> addresses) implements ControlMessage {}
 
   /**
-   * Reports that Kafka clients, or the answers to its probes of their path, reach a worker.
-   *
-   * @param refreshingClients some of those that asked for metadata on an established connection
+   * A gateway's recent answers to lookups, which the leader passes to the workers that they name.
    */
-  record ClientActivity(List<Client> refreshingClients, @Since(Revision.V5) Evidence evidence)
-      implements ControlMessage {
-    public record Client(String host, String id) {}
+  record Referrals(List<Referral> referrals) implements ControlMessage {}
 
-    /** What shows that clients reach the worker. */
-    public enum Evidence {
-      TRAFFIC,
-      /** Its last client is idle, and that host, or a proxy's, answers the probes. */
-      PROBES,
-      /** Its last client's connection is closed, so it has no path to probe. */
-      NONE,
-      /** Its probes get no answer. Below level 5, the worker sends no report then. */
-      INTERRUPTION
-    }
-  }
+  /** The referrals that no client follows: one worker's in its report, and all in the leader's. */
+  record Detours(List<Referral> referrals) implements ControlMessage {}
 
   /** Announces the running connectors to the workers. */
   record Connectors(List<Connector> connectors) implements ControlMessage {}

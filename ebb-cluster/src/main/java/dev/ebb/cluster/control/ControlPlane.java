@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -91,8 +92,16 @@ public interface ControlPlane extends MetadataClient, CatalogClient {
   /** Sends {@code problem} to the leader, or discards it if there is none. */
   void reportProblem(ControlMessage.Problem problem);
 
-  /** Sends {@code activity} to the leader, or discards it if there is none. */
-  default void reportClientActivity(ControlMessage.ClientActivity activity) {}
+  /** Sends {@code referrals} to the leader, or discards them if there is none. */
+  default void reportReferrals(List<Referral> referrals) {}
+
+  /** Sends this worker's {@code detours} to the leader, or discards them if there is none. */
+  default void reportDetours(List<Referral> detours) {}
+
+  /** Returns the latest announcement of {@link ControlMessage.Detours}. */
+  default Set<Referral> getDetours() {
+    return Set.of();
+  }
 
   /** Returns the running connectors, as of the leader's latest announcement. */
   default List<Connector> getConnectors() {
@@ -131,6 +140,9 @@ public interface ControlPlane extends MetadataClient, CatalogClient {
 
     /** Reports that the running connectors may have changed. */
     default void onConnectorsChanged() {}
+
+    /** Reports that other workers have referred clients to this one. */
+    default void onReferrals(List<Referral> referrals) {}
 
     default void onMigrationRequested(ControlMessage.Migrate request) {}
 

@@ -39,6 +39,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -68,6 +69,7 @@ public final class CoordinatorClient implements ControlPlane, AutoCloseable {
   private long nextRequestId;
   private ControlMessage.@Nullable LoadingTables loadingTables;
   private List<NodeId> silentNodes = List.of();
+  private Set<Referral> detours = Set.of();
   private ControlMessage.@Nullable ReadyStandbys readyStandbys;
   private List<Connector> connectors = List.of();
   private @Nullable Member self;
@@ -302,10 +304,22 @@ public final class CoordinatorClient implements ControlPlane, AutoCloseable {
   }
 
   @Override
-  public void reportClientActivity(ControlMessage.ClientActivity activity) {
+  public void reportReferrals(List<Referral> referrals) {
     if (leader.isLeaderResponsive()) {
-      leader.send(activity);
+      leader.send(new ControlMessage.Referrals(referrals));
     }
+  }
+
+  @Override
+  public void reportDetours(List<Referral> ownDetours) {
+    if (leader.isLeaderResponsive()) {
+      leader.send(new ControlMessage.Detours(ownDetours));
+    }
+  }
+
+  @Override
+  public Set<Referral> getDetours() {
+    return detours;
   }
 
   @Override
@@ -419,6 +433,9 @@ public final class CoordinatorClient implements ControlPlane, AutoCloseable {
       }
       case ControlMessage.ProbePeers(List<Incarnation> peers) -> peers.forEach(this::suspectPeer);
       case ControlMessage.SilentNodes(List<NodeId> nodes) -> silentNodes = nodes;
+      case ControlMessage.Detours(List<Referral> referrals) -> detours = Set.copyOf(referrals);
+      case ControlMessage.Referrals(List<Referral> referrals) ->
+          notifyListeners(listener -> listener.onReferrals(referrals));
       case ControlMessage.Allocated _ -> notifyListeners(Listener::onAllocated);
       case Migrate request -> notifyListeners(listener -> listener.onMigrationRequested(request));
       case ControlMessage.AssignStandbys assignment ->

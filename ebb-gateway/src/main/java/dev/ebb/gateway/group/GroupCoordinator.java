@@ -6,6 +6,7 @@ import dev.ebb.cluster.catalog.CatalogAnswer;
 import dev.ebb.cluster.catalog.CatalogChange;
 import dev.ebb.cluster.catalog.CommittedOffset;
 import dev.ebb.cluster.catalog.GroupRecord;
+import dev.ebb.cluster.control.Referral;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.security.User;
 import dev.ebb.worker.topic.TopicService;
@@ -40,7 +41,9 @@ public final class GroupCoordinator {
   }
 
   public Optional<Broker> findCoordinator(String groupId) {
-    return Broker.chooseByKey(service.getBrokers(), groupId);
+    return Broker.chooseByKey(
+        service.getDetours().selectBrokers(service.getBrokers(), Referral.Kind.GROUP, groupId),
+        groupId);
   }
 
   public boolean isLocal(String groupId) {

@@ -1,5 +1,6 @@
 package dev.ebb.gateway.handler;
 
+import dev.ebb.cluster.control.Referral;
 import java.time.Duration;
 import java.util.function.Supplier;
 import org.apache.kafka.common.protocol.ApiMessage;
@@ -46,6 +47,9 @@ public interface Exchange {
    * responseFactory} runs when all earlier responses of the connection have been sent.
    */
   void sendCurrentResponse(Supplier<ApiMessage> responseFactory);
+
+  /** Notes that the response sends the client to a worker. */
+  void reportReferral(Referral referral);
 
   /** Stops holding the responses to the requests so far, as the client must react to one. */
   void releaseResponses();

@@ -1,7 +1,10 @@
 package dev.ebb.gateway.handler;
 
+import dev.ebb.cluster.control.Referral;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.gateway.group.GroupCoordinator;
+import dev.ebb.worker.topic.TopicService.Broker;
+import java.util.Optional;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.apache.kafka.common.protocol.Errors;
@@ -25,8 +28,12 @@ public final class FindCoordinatorHandler {
       FindCoordinatorRequestData request, Exchange exchange) {
     var response = new FindCoordinatorResponseData().setNodeId(-1).setPort(-1);
     if (request.keyType() == CoordinatorType.GROUP.id()) {
-      coordinator
-          .findCoordinator(request.key())
+      Optional<Broker> found = coordinator.findCoordinator(request.key());
+      found.ifPresent(
+          broker ->
+              exchange.reportReferral(
+                  new Referral(broker.node(), Referral.Kind.GROUP, request.key())));
+      found
           .filter(broker -> !lookups.trackLookup(exchange, request.key(), broker))
           .ifPresentOrElse(
               broker ->

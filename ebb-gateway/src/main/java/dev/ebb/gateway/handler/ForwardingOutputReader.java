@@ -7,10 +7,7 @@ import dev.ebb.worker.topic.OutputReader;
 import dev.ebb.worker.topic.TopicService.TopicDescriptor;
 import java.util.function.Consumer;
 
-/**
- * Reads each partition here, or at its owner if this worker acts as its {@link OutputProxies
- * proxy}.
- */
+/** Reads each partition here, or at its owner if this worker acts as its proxy. */
 public record ForwardingOutputReader(
     OutputReader localReader, RemotePartitions remotePartitions, TopicDirectory directory)
     implements OutputReader {

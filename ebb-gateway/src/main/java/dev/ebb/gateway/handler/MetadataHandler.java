@@ -1,12 +1,15 @@
 package dev.ebb.gateway.handler;
 
 import dev.ebb.cluster.NodeId;
+import dev.ebb.cluster.control.Referral;
 import dev.ebb.worker.topic.TopicService;
 import dev.ebb.worker.topic.TopicService.Broker;
 import dev.ebb.worker.topic.TopicService.Leader;
 import dev.ebb.worker.topic.TopicService.TopicDescriptor;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.MetadataRequestData;
@@ -51,12 +54,36 @@ public final class MetadataHandler {
       }
     }
     setController(response);
-    if (exchange.getVersion() == KAFKAJS_VERSION) {
-      KafkaJsLeader.chooseWorker(
-              service.getBrokers(), exchange.getClientId() + exchange.getClientHost())
-          .ifPresent(worker -> assignInputs(worker, request.topics() != null, response));
+    Optional<Broker> kafkaJsLeader =
+        exchange.getVersion() == KAFKAJS_VERSION
+            ? KafkaJsLeader.chooseWorker(
+                service.getDetours().selectBrokers(service.getBrokers()),
+                exchange.getClientId() + exchange.getClientHost())
+            : Optional.empty();
+    for (TopicDescriptor topic : service.getTopics()) {
+      MetadataResponseTopic description = response.topics().find(topic.name());
+      if (description != null) {
+        listLeaders(description, kafkaJsLeader.filter(_ -> topic.isInput()))
+            .forEach(
+                worker ->
+                    exchange.reportReferral(
+                        new Referral(worker, Referral.Kind.TOPIC, topic.name())));
+      }
     }
+    kafkaJsLeader.ifPresent(worker -> assignInputs(worker, request.topics() != null, response));
     return response;
+  }
+
+  private static List<NodeId> listLeaders(
+      MetadataResponseTopic topic, Optional<Broker> substitute) {
+    return substitute.isPresent()
+        ? List.of(substitute.get().node())
+        : topic.partitions().stream()
+            .map(MetadataResponsePartition::leaderId)
+            .filter(id -> id != MetadataResponse.NO_LEADER_ID)
+            .distinct()
+            .map(NodeId::new)
+            .toList();
   }
 
   /**
@@ -140,10 +167,13 @@ public final class MetadataHandler {
   }
 
   /** There is no controller to talk to, but admin clients wait until one is named. */
-  private static void setController(MetadataResponseData response) {
+  private void setController(MetadataResponseData response) {
     response.brokers().stream()
-        .mapToInt(MetadataResponseBroker::nodeId)
-        .min()
+        .map(MetadataResponseBroker::nodeId)
+        .min(
+            Comparator.<Integer, Boolean>comparing(
+                    id -> !service.getDetours().isReachable(new NodeId(id)))
+                .thenComparing(Comparator.naturalOrder()))
         .ifPresent(response::setControllerId);
   }
 

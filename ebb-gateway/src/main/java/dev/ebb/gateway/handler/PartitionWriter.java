@@ -1,5 +1,6 @@
 package dev.ebb.gateway.handler;
 
+import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.gateway.MemoryBudget;
@@ -43,9 +44,19 @@ public final class PartitionWriter {
     redirects = new ProducerRedirects(loop, remotePartitions);
   }
 
-  /** Makes one attempt on this worker. The client follows redirects and retries. */
+  /**
+   * Makes one attempt, here or as the advertised proxy. The client follows redirects and retries.
+   */
   void offerBatch(
       TopicDescriptor topic, int partition, ValidBatch batch, Consumer<ProduceResult> callback) {
+    NodeId proxiedOwner =
+        service.getDetours().referrals().isEmpty()
+            ? null
+            : directory.findProxiedOwner(topic, partition);
+    if (proxiedOwner != null) {
+      remotePartitions.forwardBatch(proxiedOwner, topic, partition, batch.logged(), callback);
+      return;
+    }
     Cancellable cacheEntry = pendingBatches.cacheRecords(batch.decoded());
     produceLocally(
         topic,
@@ -56,7 +67,7 @@ public final class PartitionWriter {
           cacheEntry.cancel();
           if (result instanceof ProduceResult.NotLeader
               && !directory.isRecovering(topic, partition)) {
-            Leader leader = directory.findRemoteLeader(topic, partition);
+            Leader leader = directory.findRemoteOwner(topic, partition);
             redirects.answerBatch(topic, partition, leader, batch.logged(), callback);
           } else {
             callback.accept(result);
@@ -87,7 +98,7 @@ public final class PartitionWriter {
     long largeBytes = batch.decoded().getLargeBytes();
     ForwardingQueue.Sender sender =
         (numbered, onResult) -> {
-          Leader leader = directory.findRemoteLeader(topic, partition);
+          Leader leader = directory.findRemoteOwner(topic, partition);
           if (leader == null) {
             produceLocally(topic, partition, numbered, largeBytes, onResult);
           } else {

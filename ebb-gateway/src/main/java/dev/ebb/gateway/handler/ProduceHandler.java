@@ -192,7 +192,7 @@ public final class ProduceHandler {
       for (PartitionProduceData data : topicData.partitionData()) {
         if (topic != null
             && TopicDirectory.hasPartition(topic, data.index())
-            && directory.findRemoteLeader(topic, data.index()) != null) {
+            && directory.findRemoteOwner(topic, data.index()) != null) {
           return true;
         }
       }

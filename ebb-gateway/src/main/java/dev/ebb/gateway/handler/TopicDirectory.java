@@ -71,15 +71,28 @@ public final class TopicDirectory {
   /** Returns the worker that clients should use for a partition, or null while it has no owner. */
   @Nullable Leader findLeader(TopicDescriptor topic, int partition) {
     Leader owner = service.getLeader(topic, partition);
-    return owner == null ? null : proxies.chooseLeader(topic, owner);
+    return owner == null
+        ? null
+        : service
+            .getDetours()
+            .chooseLeader(
+                topic, partition, proxies.chooseLeader(topic, owner), service::getBrokers);
   }
 
-  /**
-   * Returns the owner of an output partition if this worker reads there for its clients, else null.
-   */
+  /** Returns the owner of a partition if this worker forwards its clients' requests, else null. */
   @Nullable NodeId findProxiedOwner(TopicDescriptor topic, int partition) {
-    Leader owner = proxies.forwardsReads(topic) ? service.getLeader(topic, partition) : null;
-    return owner == null || owner.broker().node().equals(localNode) ? null : owner.broker().node();
+    Leader owner = findRemoteOwner(topic, partition);
+    return owner != null
+            && ((!topic.isInput() && proxies.forwardsReads(topic))
+                || findRemoteLeader(topic, partition) == null)
+        ? owner.broker().node()
+        : null;
+  }
+
+  /** Returns the owner of a partition if it is another worker, else null. */
+  @Nullable Leader findRemoteOwner(TopicDescriptor topic, int partition) {
+    Leader owner = service.getLeader(topic, partition);
+    return owner == null || owner.broker().node().equals(localNode) ? null : owner;
   }
 
   /** Returns the leader of a partition if it is another worker, else null. */

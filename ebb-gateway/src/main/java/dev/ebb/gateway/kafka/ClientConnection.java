@@ -1,5 +1,6 @@
 package dev.ebb.gateway.kafka;
 
+import dev.ebb.cluster.control.Referral;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.gateway.Limits;
 import dev.ebb.gateway.MemoryBudget;
@@ -26,11 +27,8 @@ import java.util.Deque;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.kafka.common.errors.InvalidRequestException;
-import org.apache.kafka.common.message.FindCoordinatorResponseData;
-import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
-import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -411,21 +409,6 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     return isAdmitted;
   }
 
-  /**
-   * A client that has lost only its group's coordinator asks for nothing else. One whose lookup is
-   * refused, as for a misspelled topic, repeats it for that reason.
-   */
-  private static boolean mayFollowTimeout(ApiMessage response) {
-    return switch (response) {
-      case MetadataResponseData metadata ->
-          metadata.topics().stream().allMatch(topic -> topic.errorCode() == Errors.NONE.code());
-      case FindCoordinatorResponseData lookup ->
-          lookup.errorCode() == Errors.NONE.code()
-              || lookup.errorCode() == Errors.COORDINATOR_NOT_AVAILABLE.code();
-      default -> false;
-    };
-  }
-
   /** Returns the API of the reserved request. Its parser refuses one that is unknown. */
   private ApiKeys peekApi() {
     short apiId = input.getShort(input.readerIndex());
@@ -596,6 +579,13 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
       scheduleResume();
     }
 
+    @Override
+    public void reportReferral(Referral referral) {
+      if (loop.getNanoTime() - openNanos > STARTUP_NANOS) {
+        observer.onReferral(referral);
+      }
+    }
+
     /** Returns the response if it is complete. Call it only when it is the next to be sent. */
     @Nullable ByteBuffer prepareFrame() {
       Supplier<ApiMessage> factory = responseFactory;
@@ -611,9 +601,6 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
       reservation.release();
       try {
         ApiMessage response = factory.get();
-        if (mayFollowTimeout(response) && loop.getNanoTime() - openNanos > STARTUP_NANOS) {
-          observer.onMetadataRefresh(getClientHost(), getClientId());
-        }
         responseFrame = ResponseEncoder.encodeResponse(header, version, response);
         bytesInFlight += responseFrame.remaining() - reservation.getSize();
         unsentBytes += responseFrame.remaining();

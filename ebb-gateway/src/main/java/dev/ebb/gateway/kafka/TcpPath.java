@@ -38,9 +38,4 @@ record TcpPath(Channel channel) implements ClientObserver.Path {
     EpollTcpInfo info = socket.tcpInfo();
     return info.probes() > 0 || info.retransmits() > 0;
   }
-
-  @Override
-  public boolean isClosed() {
-    return !channel.isOpen();
-  }
 }

@@ -3,16 +3,13 @@ package dev.ebb.gateway.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.ebb.cluster.control.Referral;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.List;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
-import org.apache.kafka.common.message.MetadataRequestData;
-import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
-import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -47,29 +44,8 @@ class CoordinatorLookupTest {
           .untilAsserted(
               () -> {
                 findCoordinator(client);
-                assertThat(cluster.refreshingHosts).contains("127.0.0.1");
+                assertThat(cluster.referrals).map(Referral::kind).contains(Referral.Kind.GROUP);
               });
-    }
-  }
-
-  @Test
-  void reportsNoLookupThatNamesAnUnknownTopic() throws IOException {
-    var unknown =
-        new MetadataRequestData().setTopics(List.of(new MetadataRequestTopic().setName("inn")));
-    try (var mistaken = connectClient("librdkafka");
-        var later = connectClient("librdkafka")) {
-      await()
-          .until(
-              () -> {
-                later.call(new MetadataRequestData(), 12, MetadataResponseData.class);
-                return !cluster.refreshingHosts.isEmpty();
-              });
-      cluster.refreshingHosts.clear();
-
-      mistaken.call(unknown, 12, MetadataResponseData.class);
-      assertThat(cluster.refreshingHosts).isEmpty();
-      mistaken.call(new MetadataRequestData(), 12, MetadataResponseData.class);
-      assertThat(cluster.refreshingHosts).hasSize(1);
     }
   }
 

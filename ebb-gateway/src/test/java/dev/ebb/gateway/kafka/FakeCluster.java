@@ -8,11 +8,13 @@ import dev.ebb.cluster.Address;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.catalog.CatalogClient;
 import dev.ebb.cluster.catalog.TopicSettings;
+import dev.ebb.cluster.control.Referral;
 import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.security.NodeCredentials;
 import dev.ebb.cluster.system.NettyEventLoop;
 import dev.ebb.gateway.handler.RemotePartitions;
 import dev.ebb.worker.topic.ClientObserver;
+import dev.ebb.worker.topic.Detours;
 import dev.ebb.worker.topic.FetchResult;
 import dev.ebb.worker.topic.InputSchedule;
 import dev.ebb.worker.topic.OutputReader;
@@ -27,6 +29,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
@@ -50,7 +53,7 @@ public final class FakeCluster implements AfterEachCallback {
   static final String OUTPUT = "output";
 
   final List<String> refusals = new CopyOnWriteArrayList<>();
-  final List<String> refreshingHosts = new CopyOnWriteArrayList<>();
+  final List<Referral> referrals = new CopyOnWriteArrayList<>();
   volatile Consumer<ClientObserver.Path> trafficListener = _ -> {};
   private final List<Throwable> failures = new CopyOnWriteArrayList<>();
   private final NettyEventLoop loop = new NettyEventLoop("fake-cluster", failures::add);
@@ -64,6 +67,7 @@ public final class FakeCluster implements AfterEachCallback {
   private boolean isIsolated;
   private volatile boolean isSaturated;
   private int silentNode = -1;
+  private Detours detours = Detours.NONE;
 
   FakeCluster() {
     this(2, PARTITION_COUNT);
@@ -92,6 +96,15 @@ public final class FakeCluster implements AfterEachCallback {
 
   void setIsolated(boolean isIsolated) {
     runOnLoop(() -> this.isIsolated = isIsolated);
+  }
+
+  void setDetours(Referral... unfollowed) {
+    runOnLoop(() -> detours = new Detours(Set.of(unfollowed)));
+  }
+
+  /** Closes the node's Kafka port, although it keeps its partitions. */
+  void disconnectClients(int node) {
+    runOnLoop(gateways.get(node)::close);
   }
 
   void setSilentNode(int node) {
@@ -253,8 +266,8 @@ public final class FakeCluster implements AfterEachCallback {
         }
 
         @Override
-        public void onMetadataRefresh(String host, String clientId) {
-          refreshingHosts.add(host);
+        public void onReferral(Referral referral) {
+          referrals.add(referral);
         }
 
         @Override
@@ -310,6 +323,11 @@ public final class FakeCluster implements AfterEachCallback {
     @Override
     public List<Broker> getBrokers() {
       return brokers;
+    }
+
+    @Override
+    public Detours getDetours() {
+      return detours;
     }
 
     @Override

@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The producers that send to a task's worker directly, and their outages. Their silence alone
  * proves none, since they may have finished. The evidence is that the worker's probes get no
- * answer, or that the first batch after the silence has been waiting in its producer. All times but
- * the records' timestamps are monotonic.
+ * answer, that it starts a detour, or that the first batch after the silence has been waiting in
+ * its producer. All times but the records' timestamps are monotonic.
  */
 final class DirectProducers {
   private static final int MAX_PRODUCER_COUNT = 512;
@@ -66,6 +66,18 @@ final class DirectProducers {
       producer.recordBatch(lagMs, nowMs);
     }
     lastBatchMs = nowMs;
+  }
+
+  /** Notes a batch that has come through a forwarder, which then shows the producer's stalls. */
+  void recordForwardedBatch(long loggedId) {
+    pollProbedOutage();
+    Producer producer = producersById.remove(loggedId);
+    if (producer != null) {
+      producer.hasReturned = true;
+      if (!hasUnreportedOutage) {
+        awaitedProducers.remove(producer);
+      }
+    }
   }
 
   /** Returns whether the next batch needs a new block, which starts with the report. */

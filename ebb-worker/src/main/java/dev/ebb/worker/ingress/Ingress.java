@@ -135,6 +135,8 @@ public final class Ingress {
         long sendTimeMs = task.worker().batchDecoder().peekTimestamps(batch.payload()).firstMs();
         directProducers.recordBatch(
             logged.getSenderId(), loop.getWallTimeMs() - sendTimeMs, getMonotonicMs());
+      } else if (tracksProducers && forwarder != null) {
+        directProducers.recordForwardedBatch(logged.getSenderId());
       }
     }
     waiting.add(request);

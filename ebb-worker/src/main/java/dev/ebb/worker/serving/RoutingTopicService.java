@@ -12,6 +12,7 @@ import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.metadata.Deployment;
 import dev.ebb.cluster.metadata.Layout;
 import dev.ebb.cluster.metadata.Member;
+import dev.ebb.worker.topic.Detours;
 import dev.ebb.worker.topic.FetchResult;
 import dev.ebb.worker.topic.InputSchedule;
 import dev.ebb.worker.topic.ProduceResult;
@@ -90,6 +91,11 @@ public sealed class RoutingTopicService implements TopicService permits WorkerTo
         .filter(member -> member.descriptor().isWorker())
         .map(RoutingTopicService::toBroker)
         .toList();
+  }
+
+  @Override
+  public Detours getDetours() {
+    return new Detours(control.getDetours());
   }
 
   @Override

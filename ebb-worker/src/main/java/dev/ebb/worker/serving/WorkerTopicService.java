@@ -47,7 +47,7 @@ public final class WorkerTopicService extends RoutingTopicService implements Aut
 
   private final RetentionEnforcer retention;
   private final InputSchedule inputSchedule;
-  private final ClientActivityReporter clientActivity;
+  private final ClientMonitor clients;
 
   public WorkerTopicService(
       EventLoop loop,
@@ -68,18 +68,18 @@ public final class WorkerTopicService extends RoutingTopicService implements Aut
     this.tracer = tracer;
     this.inputSchedule = inputSchedule;
 
-    clientActivity = new ClientActivityReporter(loop, control, tracer);
+    clients = new ClientMonitor(loop, control, tracer);
     retention = new RetentionEnforcer(loop, control, getPartitionsByTopic(), table::getTask);
   }
 
   @Override
   public ClientObserver getClientObserver() {
-    return clientActivity;
+    return clients;
   }
 
   /** Returns null unless the probes of the clients' path have ever gone unanswered. */
   public @Nullable ClientOutage findLatestClientOutage() {
-    return clientActivity.findLatestOutage();
+    return clients.findLatestOutage();
   }
 
   @Override
@@ -99,7 +99,7 @@ public final class WorkerTopicService extends RoutingTopicService implements Aut
 
   @Override
   public void close() {
-    clientActivity.close();
+    clients.close();
     retention.close();
   }
 
@@ -165,6 +165,7 @@ public final class WorkerTopicService extends RoutingTopicService implements Aut
     if (topic.isInput()) {
       task.getInput().upgradeIfInputIsMissing();
     }
+    clients.onPartitionRequest();
     tracer.onBatchOffered(task.getId(), batch.sessionId());
     task.admitInput(batch, forwarder, callback);
   }
@@ -181,6 +182,7 @@ public final class WorkerTopicService extends RoutingTopicService implements Aut
       long offset,
       int maxBytes,
       Consumer<FetchResult> callback) {
+    clients.onPartitionRequest();
     readPartition(
         topic,
         partition,

@@ -1,5 +1,6 @@
 package dev.ebb.worker.topic;
 
+import dev.ebb.cluster.control.Referral;
 import dev.ebb.cluster.io.Cancellable;
 
 /** Learns from the gateway whether clients reach it. Calls come on the worker's loop. */
@@ -13,14 +14,12 @@ public interface ClientObserver {
 
     /** Returns whether the connection is open, and a probe or a response is not acknowledged. */
     boolean isInterrupted();
-
-    boolean isClosed();
   }
 
   default void onBytesReceived(Path path) {}
 
-  /** Reports a running client's lookup of metadata or a coordinator, as follows each timeout. */
-  default void onMetadataRefresh(String host, String clientId) {}
+  /** Reports the answer to a running client's lookup, such as follows each of its timeouts. */
+  default void onReferral(Referral referral) {}
 
   /** Reports the end of the connection whose batches have had {@code sessionId}. */
   default void onConnectionClosed(long sessionId) {}

@@ -46,6 +46,10 @@ public interface TopicService extends OutputReader {
     return false;
   }
 
+  default Detours getDetours() {
+    return Detours.NONE;
+  }
+
   /** Returns the leader of a partition, or null while it has none. */
   @Nullable Leader getLeader(TopicDescriptor topic, int partition);
 

@@ -45,6 +45,20 @@ class DirectProducersTest {
   }
 
   @Test
+  void stopsAwaitingAProducerThatReturnsThroughAForwarderAlthoughTheOutageLasts() {
+    streamBatches(USUAL_LAG_MS, 1, 2);
+    long startMs = nowMs;
+    nowMs += 3000;
+    probedOutage = new ClientOutage(startMs, nowMs);
+
+    producers.recordForwardedBatch(1);
+    assertThat(listAwaitedIdsAfter(0)).containsExactly(1L, 2L);
+
+    probedOutage = new ClientOutage(startMs, nowMs + 500);
+    assertThat(listAwaitedIdsAfter(500)).containsExactly(2L);
+  }
+
+  @Test
   @ExpectedToFail(
       value = "Without failed probes, this looks like a pause of all producers",
       withExceptions = AssertionError.class)

@@ -2,6 +2,7 @@ package dev.ebb.simulated.client;
 
 import dev.ebb.api.Message;
 import dev.ebb.api.codec.Bytes;
+import dev.ebb.cluster.control.Referral;
 import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.simulated.cluster.SimulatedCluster;
@@ -113,7 +114,12 @@ public final class BufferingProducer {
 
       /** A retry needs a new connection, which only a running leader accepts. */
       private void findLeader(SimulatedNode worker, TopicService service) {
-        TopicService.Leader leader = service.getLeader(topic, partition);
+        TopicService.Leader leader = SimulatedNode.findAdvertisedLeader(service, topic, partition);
+        if (leader != null && !backoff.equals(FIRST_BACKOFF)) {
+          service
+              .getClientObserver()
+              .onReferral(new Referral(leader.broker().node(), Referral.Kind.TOPIC, topic.name()));
+        }
         if (leader != null
             && (backoff.equals(FIRST_BACKOFF) || leader.broker().node().equals(worker.getId()))) {
           loop.execute(() -> sendBatch(cluster.getNode(leader.broker().node())));
@@ -132,7 +138,11 @@ public final class BufferingProducer {
             partition,
             service -> {
               receiver = service;
-              service.produce(topic, partition, batch, this::onResult);
+              leader.serveRequest(
+                  service,
+                  topic,
+                  partition,
+                  owner -> owner.produce(topic, partition, batch, this::onResult));
             });
         checkConnectionLater(leader);
       }

@@ -1,5 +1,6 @@
 package dev.ebb.simulated.client;
 
+import dev.ebb.cluster.control.Referral;
 import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.simulated.cluster.SimulatedCluster;
@@ -69,12 +70,17 @@ abstract class PartitionClient {
             onSuccess.run();
           }
         };
-    Objects.requireNonNull(leader)
-        .callPartition(
-            topic,
-            partition,
-            service ->
-                request.accept(service, result -> loop.execute(() -> complete.accept(result))));
+    SimulatedNode node = Objects.requireNonNull(leader);
+    node.callPartition(
+        topic,
+        partition,
+        service ->
+            node.serveRequest(
+                service,
+                topic,
+                partition,
+                owner ->
+                    request.accept(owner, result -> loop.execute(() -> complete.accept(result)))));
   }
 
   private void abandonAttempt(int failedAttempt) {
@@ -94,9 +100,13 @@ abstract class PartitionClient {
             topic,
             partition,
             service -> {
-              service.getClientObserver().onMetadataRefresh("test", topic.name());
-              TopicService.Leader found = service.getLeader(topic, partition);
+              TopicService.Leader found =
+                  SimulatedNode.findAdvertisedLeader(service, topic, partition);
               if (found != null && lookupAttempt == attempt) {
+                service
+                    .getClientObserver()
+                    .onReferral(
+                        new Referral(found.broker().node(), Referral.Kind.TOPIC, topic.name()));
                 timeout.cancel();
                 leader = cluster.getNode(found.broker().node());
                 onConnected();

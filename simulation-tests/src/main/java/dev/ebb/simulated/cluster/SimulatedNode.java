@@ -133,11 +133,6 @@ public final class SimulatedNode {
       public boolean isInterrupted() {
         return clientBlockCount > 0;
       }
-
-      @Override
-      public boolean isClosed() {
-        return areClientsDisconnected;
-      }
     };
   }
 
@@ -191,6 +186,33 @@ public final class SimulatedNode {
             request.accept(service);
           }
         });
+  }
+
+  /** Returns the leader that the gateway on {@code service} would name, or null. */
+  public static TopicService.@Nullable Leader findAdvertisedLeader(
+      TopicService service, TopicService.TopicDescriptor topic, int partition) {
+    TopicService.Leader owner = service.getLeader(topic, partition);
+    return owner == null
+        ? null
+        : service.getDetours().chooseLeader(topic, partition, owner, service::getBrokers);
+  }
+
+  /** Runs {@code request} on this node's {@code service}, or forwards it as its gateway would. */
+  public void serveRequest(
+      TopicService service,
+      TopicService.TopicDescriptor topic,
+      int partition,
+      Consumer<TopicService> request) {
+    TopicService.Leader leader = findAdvertisedLeader(service, topic, partition);
+    TopicService.Leader owner = service.getLeader(topic, partition);
+    if (leader != null
+        && owner != null
+        && !leader.equals(owner)
+        && leader.broker().node().equals(id)) {
+      cluster.getNode(owner.broker().node()).call(request);
+    } else {
+      request.accept(service);
+    }
   }
 
   /** Like {@link #call}, for the worker's other services. */
