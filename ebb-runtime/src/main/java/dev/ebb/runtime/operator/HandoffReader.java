@@ -173,7 +173,6 @@ final class HandoffReader implements CallSite {
     }
     chain.guard.enterSite(this);
     Function<Object, Object> selector = keySelector;
-    BatchKeys keys = chain.getKeys();
     int firstIndex = run.getNextIndex();
     int count = 0;
     for (int endCount = Math.min(maxCount, run.countRemaining()); count < endCount; count++) {
@@ -186,7 +185,7 @@ final class HandoffReader implements CallSite {
       } catch (Exception | AssertionError | StackOverflowError _) {
         break;
       }
-      int keyIndex = key == null ? BatchKeys.NO_KEY : keys.add(key);
+      int keyIndex = key == null ? BatchKeys.NO_KEY : chain.getKeys().add(key);
       target.getInputs().add(record, keyIndex, chain.takeInputPosition(), edge);
       callNumber++;
     }
