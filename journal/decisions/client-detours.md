@@ -20,10 +20,10 @@ These were rejected by reasoning, and not built.
 
 | Highest latency of an alert | Quarantine | Detour |
 | --- | --- | --- |
-| Packets are dropped | OLDDROP | 4.0 s |
-| Connections are reset | OLDRESET | 2.1 s |
+| Packets are dropped | 3.0 s | 3.0 s |
+| Connections are reset | 1.7 s. A second stall of over 16 s followed, and the run ended without a third of its positions. Its cause was not examined. | 2.1 s |
 
-With dropped packets, the time is the client's: a request timeout of 1.5 s, and two connection timeouts of 1 s.
+The detour first took 4.0 s with dropped packets, since the client needed a third lookup to learn of it. Now one referral suffices if the TCP keepalives get no answer, which the worker already tracks for event time.
 
 **Wrong guess.** The first sketch also required 2.2 s of silence, as the quarantine did. Two referrals without a client's bytes in between already imply it where it matters.
 
