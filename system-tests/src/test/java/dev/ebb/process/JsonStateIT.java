@@ -40,10 +40,9 @@ class JsonStateIT {
   @Test
   void resumesUpgradeAfterKill() throws Exception {
     ebb.startEbb(List.of("migrate", "--data=data-0", "--workers=2", "--memory=64m"));
-    ebb.waitForLog(0, "recovered in");
-    Path slowFile = Files.createFile(directory.resolve("slow"));
     ebb.waitForLog(0, "Upgrading to version 2");
-    Thread.sleep(Duration.ofSeconds(1)); // The conversion of the keys takes several.
+    Path slowFile = Files.createFile(directory.resolve("slow"));
+    Thread.sleep(Duration.ofSeconds(2)); // The conversion of the keys begins within one.
     ebb.killProcesses();
     Files.delete(slowFile);
 

@@ -20,6 +20,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -43,13 +45,17 @@ class NodeMigrationIT {
   private final Map<Integer, Process> nodes = new HashMap<>();
   private final Set<String> sinkLines = ConcurrentHashMap.newKeySet();
   private final List<String> expectedLines = new ArrayList<>();
-  private final List<Future<RecordMetadata>> acknowledgements = new ArrayList<>();
+  private final List<Future<Future<RecordMetadata>>> acknowledgements = new ArrayList<>();
+
+  /** A send blocks while no node is reachable. */
+  private final ExecutorService sender = Executors.newSingleThreadExecutor();
 
   @TempDir private Path directory;
   private EbbProcesses ebb;
   private FaultyS3Server store;
   private HttpServer sink;
   private int firstPort;
+  private KafkaProducer<String, String> producer;
 
   @BeforeEach
   void startServers() throws IOException {
@@ -76,6 +82,10 @@ class NodeMigrationIT {
 
   @AfterEach
   void stopServers() {
+    sender.shutdownNow();
+    if (producer != null) {
+      producer.close(Duration.ZERO);
+    }
     ebb.killProcesses();
     store.close();
     sink.stop(0);
@@ -102,29 +112,29 @@ class NodeMigrationIT {
         "--detach",
         ebb.getUrlOption());
 
-    try (var producer = createProducer()) {
-      sendRound(producer);
-      producer.flush();
-      Files.copy(
-          directory.resolve("node-" + WORKER_ID + "/cluster-id"),
-          directory.resolve("old-cluster-id"));
-      ebb.setLauncher("release/bin/ebb");
-      for (int id : List.of(3, 1, 2, WORKER_ID)) {
-        sendRound(producer);
-        restartNode(id);
-        await()
-            .atMost(EbbProcesses.TIMEOUT)
-            .until(() -> nodes.get(id).descendants().findAny().isPresent());
-        sendRound(producer);
-      }
-      waitUntilReady(Revision.LATEST.getNumber());
-      sendRound(producer);
-      producer.flush();
-      returnWorkerToItsOldDisk();
-      sendRound(producer);
+    producer = createProducer();
+    sendRound();
+    waitForAcknowledgements();
+    Files.copy(
+        directory.resolve("node-" + WORKER_ID + "/cluster-id"),
+        directory.resolve("old-cluster-id"));
+    ebb.setLauncher("release/bin/ebb");
+    ebb.runEbb("backup", "backup", "--config=ebb.yaml", ebb.getUrlOption());
+    for (int id : List.of(3, 1, 2, WORKER_ID)) {
+      sendRound();
+      restartNode(id);
+      await()
+          .atMost(EbbProcesses.TIMEOUT)
+          .until(() -> nodes.get(id).descendants().findAny().isPresent());
+      sendRound();
     }
+    waitUntilReady(Revision.LATEST.getNumber());
+    sendRound();
+    waitForAcknowledgements();
+    returnWorkerToItsOldDisk();
+    sendRound();
 
-    assertThat(acknowledgements).allSatisfy(each -> assertThat(each).succeedsWithin(Duration.ZERO));
+    waitForAcknowledgements();
     assertThat(ebb.awaitLines("counted", "test", expectedLines.size()))
         .containsExactlyInAnyOrderElementsOf(expectedLines);
     await()
@@ -221,18 +231,27 @@ class NodeMigrationIT {
         Map.of(
             "bootstrap.servers",
             ebb.getBootstrapAddress(),
+            "max.block.ms",
+            EbbProcesses.TIMEOUT.toMillis(),
             "delivery.timeout.ms",
             (int) EbbProcesses.TIMEOUT.multipliedBy(2).toMillis()),
         new StringSerializer(),
         new StringSerializer());
   }
 
-  private void sendRound(KafkaProducer<String, String> producer) {
+  private void sendRound() {
     int round = expectedLines.size() / KEY_COUNT;
     for (int index = 0; index < KEY_COUNT; index++) {
       String key = "key-" + index;
-      acknowledgements.add(producer.send(new ProducerRecord<>("lines", key, key + " " + round)));
+      var record = new ProducerRecord<>("lines", key, key + " " + round);
+      acknowledgements.add(sender.submit(() -> producer.send(record)));
       expectedLines.add("%s %d %d %d".formatted(key, round, round, round));
+    }
+  }
+
+  private void waitForAcknowledgements() throws Exception {
+    for (Future<Future<RecordMetadata>> sent : acknowledgements) {
+      assertThat(sent.get()).succeedsWithin(EbbProcesses.TIMEOUT);
     }
   }
 }

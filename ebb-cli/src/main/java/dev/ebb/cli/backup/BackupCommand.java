@@ -3,6 +3,7 @@ package dev.ebb.cli.backup;
 import dev.ebb.backup.Backup;
 import dev.ebb.cli.client.AdminClient;
 import dev.ebb.cli.client.UrlOption;
+import dev.ebb.cli.migration.FrozenEngine;
 import dev.ebb.cli.options.StoreOptions;
 import dev.ebb.cluster.io.ObjectStore;
 import dev.ebb.cluster.system.ConfigurationException;
@@ -12,7 +13,9 @@ import java.util.Locale;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 /** {@code ebb backup}. */
 @Command(name = "backup", description = "Take a consistent copy of a running cluster.")
@@ -24,9 +27,16 @@ public final class BackupCommand implements Callable<Integer> {
   @Mixin private StoreOptions storeOptions = new StoreOptions();
   @Mixin private TransferOptions transferOptions = new TransferOptions();
 
+  @Spec
+  @SuppressWarnings("NullAway.Init") // picocli sets it.
+  private CommandSpec spec;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     ObjectStore store = storeOptions.openWithRetries(storeOptions.getLocation());
+    if (store.isInitialized() && new MetadataStore(store).needsMigration()) {
+      return FrozenEngine.runCommand(spec); // The cluster still runs an earlier release.
+    }
     try (AdminClient client = urlOption.createClient()) {
       var cluster = new HttpSourceCluster(client);
       String clusterId = cluster.describeCluster().clusterId();

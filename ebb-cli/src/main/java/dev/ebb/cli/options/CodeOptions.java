@@ -92,6 +92,10 @@ public final class CodeOptions {
     return shardCountsByStage;
   }
 
+  boolean hasJar() {
+    return jar != null;
+  }
+
   boolean isEmpty() {
     return pipelineName == null && jar == null && parameters.isEmpty() && sqlFile == null;
   }

@@ -89,7 +89,8 @@ public final class PipelineOptions {
       Deployment stored = cluster.deployment();
       Optional<SqlScript> script = readScript();
       if (script.isEmpty()) {
-        checkResumable(stored, draftFirstVersion(maxWorkers, /* isNew= */ false).deployment());
+        Deployment given = draftFirstVersion(maxWorkers, /* isNew= */ false).deployment();
+        checkResumable(stored, given, /* isExample= */ !code.hasJar());
       } else if (!SqlDeployments.runsScript(stored, script.get())) {
         throw createMismatch("other code than that of --sql");
       }
@@ -101,10 +102,17 @@ public final class PipelineOptions {
     return code.readScript();
   }
 
-  /** Throws unless the two deployments differ in their shard counts at most. */
-  static void checkResumable(Deployment stored, Deployment given) {
+  /**
+   * Throws unless the two deployments differ in their shard counts at most. An example's jar may
+   * differ too, since each release has another one, and must start with the same options.
+   */
+  static void checkResumable(Deployment stored, Deployment given, boolean isExample) {
     checkEqual("--pipeline", stored.pipelineName(), given.pipelineName());
-    checkEqual("the jar's hash", stored.jarHash(), given.jarHash());
+    if (!isExample) {
+      checkEqual("the jar's hash", stored.jarHash(), given.jarHash());
+    } else if (!stored.jarHash().equals(given.jarHash())) {
+      LOG.warn("The example's jar has changed; the cluster runs its own until 'ebb deploy'");
+    }
     checkParameters("values of --param", stored.parameters(), given.parameters());
     checkParameters("files of --param", stored.fileHashes(), given.fileHashes());
     checkEqual("--no-chaining", !stored.isChainingEnabled(), !given.isChainingEnabled());

@@ -38,12 +38,18 @@ class OptionsTest {
   @Test
   void resumesWithAnotherShardCountButNotWithOtherCodeOrParameters() {
     Deployment stored = createDeployment("jar", "1", 8);
-    PipelineOptions.checkResumable(stored, createDeployment("jar", "1", 16));
+    PipelineOptions.checkResumable(
+        stored, createDeployment("jar", "1", 16), /* isExample= */ false);
+    PipelineOptions.checkResumable(stored, createDeployment("new", "1", 8), /* isExample= */ true);
     assertThatThrownBy(
-            () -> PipelineOptions.checkResumable(stored, createDeployment("new", "1", 8)))
+            () ->
+                PipelineOptions.checkResumable(
+                    stored, createDeployment("new", "1", 8), /* isExample= */ false))
         .hasMessageContaining("the jar's hash");
     assertThatThrownBy(
-            () -> PipelineOptions.checkResumable(stored, createDeployment("jar", "2", 8)))
+            () ->
+                PipelineOptions.checkResumable(
+                    stored, createDeployment("jar", "2", 8), /* isExample= */ false))
         .hasMessageContaining("other values of --param [limit].")
         .hasMessageNotContaining("limit=");
   }
