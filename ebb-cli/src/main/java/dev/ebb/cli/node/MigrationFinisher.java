@@ -16,13 +16,17 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,6 +34,7 @@ import org.slf4j.LoggerFactory;
 final class MigrationFinisher {
   private static final Logger LOG = LoggerFactory.getLogger(MigrationFinisher.class);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+  private static final int MAX_CONCURRENT_READS = 32;
   private static final Duration LOG_INTERVAL = Duration.ofSeconds(10);
 
   /** Many intervals of the workers' reports. */
@@ -45,6 +50,7 @@ final class MigrationFinisher {
 
   private final Coordinator coordinator;
   private final ObjectStore store;
+  private final Map<String, TaskSnapshot> snapshotsByName = new HashMap<>();
   private Map<TaskId, String> verifiedCheckpoints = Map.of();
   private long commitStartNanos;
   private long nextLogNanos = System.nanoTime() + LOG_INTERVAL.toNanos();
@@ -83,7 +89,10 @@ final class MigrationFinisher {
       }
       if (System.nanoTime() - nextLogNanos >= 0) {
         nextLogNanos = System.nanoTime() + LOG_INTERVAL.toNanos();
-        LOG.info("Waiting: {} {}", coordinator.getStatus().join().waits(), failure);
+        List<String> waits = coordinator.getStatus().join().waits();
+        if (!waits.isEmpty()) {
+          LOG.info("Waiting: {} {}", String.join("; ", waits), failure);
+        }
       }
       LockSupport.parkNanos(POLL_INTERVAL.toNanos());
     }
@@ -102,10 +111,19 @@ final class MigrationFinisher {
         && new MetadataStore(store).tryCommitMigration(checkpoints);
   }
 
+  /** A large cluster has thousands of manifests, of which few change between two calls. */
   private SortedMap<TaskId, TaskSnapshot> readSnapshots(Map<TaskId, String> checkpoints) {
-    return new TreeMap<>(
-        checkpoints.entrySet().parallelStream()
-            .collect(Collectors.toMap(Map.Entry::getKey, entry -> readSnapshot(entry.getValue()))));
+    snapshotsByName.keySet().retainAll(Set.copyOf(checkpoints.values()));
+    checkpoints.values().stream()
+        .filter(name -> !snapshotsByName.containsKey(name))
+        .gather(
+            Gatherers.mapConcurrent(
+                MAX_CONCURRENT_READS, name -> Map.entry(name, readSnapshot(name))))
+        .forEach(entry -> snapshotsByName.put(entry.getKey(), entry.getValue()));
+    var snapshots = new TreeMap<TaskId, TaskSnapshot>();
+    checkpoints.forEach(
+        (task, name) -> snapshots.put(task, Objects.requireNonNull(snapshotsByName.get(name))));
+    return snapshots;
   }
 
   private TaskSnapshot readSnapshot(String name) {
