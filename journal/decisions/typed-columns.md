@@ -24,3 +24,63 @@ Three things must not depend on the form, since a replay may take another path t
 - **The ends of slices.** A changelog replays encoded handoffs where the first run had rows. So the encoded size decides.
 
 **Wrong guess: slices are rarely large enough for that size to matter.** Measuring each row's encoding took 49 ns of 2,500 in the first build. Each record now counts as at least 128 bytes, so a short row needs no measuring, and a slice has at most 1,024 records.
+
+Packed slices also changed what a limit in bytes means. A changelog had to be half the size of packed slices, and an inbox could hold six times as many constant records. So a run counts eight more bytes per record.
+
+## Results
+
+The machine is a shared Xeon at 2.8 GHz, on which the fleet costs about 1.6 times what it does on the EPYC of earlier entries. Its speed varied twofold, so only shares and ratios count.
+
+Three one-core nodes at 220,000 positions/s, with 8 and 4 shards and a fixed placement, under async-profiler. Every answer was correct. The parts are per mille of the workers' time, and the second run has other changes too.
+
+| Part | 0.5.0 | With typed columns |
+| --- | --- | --- |
+| The stages' own code, which did not change | 86 | 89 |
+| Handoffs, with their slices and links | 102 | 75 |
+| Encoding for the log | 41 | 45 |
+
+So the log gained nothing from the first build: its old rows had fixed offsets already, and the time was in packing each column's bits.
+
+### Shared words
+
+Packing a number's bits takes about 16 instructions, and the JIT compiler vectorizes none of them. It does vectorize `codes[i] |= (values[i] - base) >>> shift << offset`, since both arrays have one index.
+So `IntegerColumns` joins the codes of adjacent columns, up to 56 bits, and packs only those words: two per position in place of seven, and one per sample in place of four.
+A column skips the search for outliers or repeats if a small sample shows none, and a union is split by runs of one variant.
+
+One thread, with each time divided by that of parsing the same records' JSON in the same JVM. Slices have about 300 records. The first two rows are from one run, and the last from two runs beside one of the second row's build.
+
+| Build | Log | Sending a sample | Reading it | Bytes per sample |
+| --- | --- | --- | --- | --- |
+| Varints, packed per frame | | 1.01 | 0.64 | 10.1 |
+| Typed columns | 0.44 | 0.70 | 0.31 | 13.7 |
+| Also shared words | 0.34 | 0.57 | 0.30 | 13.6 |
+
+A click with three strings, a nullable one, a time and a price took 288 and 151 ns to send and read as columns, and 295 and 183 ns as varints, for 19.6 and 19.3 bytes.
+
+**The fleet's handoffs grew by about 3 bytes per event.** The benchmark's digests depend only on a truck's number of positions, so a frame of thousands repeats them, and a slice of hundreds does not. Real hashes gain nothing either way.
+
+With 23 records per slice, runs took 174 ns against 223 for conversion and packing per frame, but 17.1 bytes against 13.4. With 12 they took the same time, and 20.6 bytes against 14.0. Hence the threshold.
+
+## What did not help
+
+| Trial | Result |
+| --- | --- |
+| Kafka's record headers read from words, without a branch on a varint's length | 27 ns against 20. Each offset then waits for the previous load, whereas the branches are predicted. |
+| A hand-written JSON reader for one layout, with its position in a register and no clamping | 0.80 to 0.89 of the compiled reader's time, or under 1% of a worker's. Not built as a generator. |
+| Selecting a subtype by exact class | None. The 12 ns were the first load of each object. |
+
+These were not built:
+
+- **A reused buffer for decompression.** The copy takes 0.4% of a worker's time. The gateway decodes a batch at its arrival, and user code may keep a `Message`.
+- **Logging a record as its difference from the same key's last one.** Its history must restart at each cut for a standby, every second under load, so about two thirds of the positions would have one. That saves an estimated 8 bytes per event between workers, for about as much CPU time as those cost.
+- **One hash per upload.** Over HTTPS there is only MD5. Over plain HTTP the SDK insists on signing the payload too, which took 0.9% of a worker's time with 59 GB of state.
+
+## The cost of the fixes in 0.5.0
+
+On 12 workers, 0.5.0 had made 16% fewer events per CPU-second than `28a7b922`, within the noise. On the three nodes above, they took 5,346 and 5,753 ns per event in one run each, and all but one part had the same share within 0.6% of the total.
+Checkpoints and the object store took 4.4% against 2.9%, for working sets and for copying runs to standbys. Relative to the stages' code and JSON, 0.5.0 costs 6% more.
+So the data path did not regress. The rest is noise, or comes from the [moves during the timed phase](cost-of-the-fixes.md), which a fixed placement excludes.
+
+## A bug
+
+The first build crashed a chain without keys that received a run, since the reader asked for the batch's keys. The simulation's slices are mostly too short for runs. `HandoffEdgeTest` now compares both forms on each kind of edge.

@@ -62,9 +62,13 @@ public final class HandoffRun {
   /** Returns whether the first of {@code entries}, which each follow their length, is a run. */
   public static boolean startsWithRun(Bytes entries) {
     var decoder = new Decoder(entries);
-    return entries.length() > 0
-        && decoder.readLength() > 0
-        && HandoffHeader.isRun(decoder.readVarLong());
+    try {
+      return entries.length() > 0
+          && decoder.readLength() > 0
+          && HandoffHeader.isRun(decoder.readVarLong());
+    } catch (DecodingException _) {
+      return false;
+    }
   }
 
   /** See {@link ColumnPacker#packRows}. */

@@ -126,10 +126,25 @@ public final class SliceWriter {
       HandoffRun.writeRun(form, array, rowOffsets, count, cellBytes, entry);
       payload.writeBytes(entry.asBytes());
     } else {
-      for (int next = start; next < start + count; next++) {
-        payload.writeBytes(handoffs.encodeHandoff(indexes[next], entry).asBytes());
+      for (int row = 0; row < count; row++) {
+        writeEncodedRow(form, array, rowOffsets[row]);
       }
     }
     return start + count;
+  }
+
+  /** Most lengths have one byte, so the encoding can be written in place. */
+  private void writeEncodedRow(HandoffForm form, byte[] array, int rowOffset) {
+    int lengthOffset = payload.extend(1);
+    form.encodeHandoff(array, rowOffset, payload);
+    int length = payload.getSize() - lengthOffset - 1;
+    if (length <= Byte.MAX_VALUE) {
+      payload.getArray()[lengthOffset] = (byte) length;
+      return;
+    }
+    entry.clear();
+    entry.writeRaw(payload.getArray(), lengthOffset + 1, length);
+    payload.truncate(lengthOffset);
+    payload.writeBytes(entry.asBytes());
   }
 }

@@ -39,7 +39,7 @@ public record Block(long number, long timeMs, List<Input> inputs) {
   public int countSliceBytes() {
     int byteCount = 0;
     for (Input input : inputs) {
-      byteCount += input instanceof Input.Slice slice ? slice.payload().length() : 0;
+      byteCount += input instanceof Input.Slice slice ? slice.estimateUnpackedBytes() : 0;
     }
     return byteCount;
   }
@@ -97,6 +97,9 @@ public record Block(long number, long timeMs, List<Input> inputs) {
 
   /** Counts a header too, so that limits in bytes also bound the number of tiny inputs. */
   public static int getSizeBytes(Input input) {
-    return input.payload().length() + 64;
+    return 64
+        + (input instanceof Input.Slice slice
+            ? slice.estimateUnpackedBytes()
+            : input.payload().length());
   }
 }

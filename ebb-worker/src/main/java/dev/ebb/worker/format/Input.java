@@ -11,6 +11,7 @@ import dev.ebb.cluster.io.VersionedCodec;
 import dev.ebb.runtime.eventtime.IngressStall;
 import dev.ebb.runtime.eventtime.compat.Stall;
 import dev.ebb.runtime.operator.CallResults;
+import dev.ebb.runtime.operator.HandoffRun;
 import dev.ebb.runtime.watermark.LinkWatermark;
 import dev.ebb.worker.input.BlockCompactor;
 import dev.ebb.worker.topic.ProducerBatch;
@@ -66,6 +67,15 @@ public sealed interface Input {
       long originTimeMs,
       Bytes payload)
       implements Input {
+    /** About what packing saves of a record. */
+    private static final int SAVED_BYTES_PER_RECORD = 8;
+
+    /** Limits in bytes also bound the work that is queued, however well its columns are packed. */
+    int estimateUnpackedBytes() {
+      return payload.length()
+          + (HandoffRun.startsWithRun(payload) ? SAVED_BYTES_PER_RECORD * recordCount : 0);
+    }
+
     Slice removeRecords(long blockTimeMs) {
       return new Slice(source, target, sequence, version, 0, blockTimeMs, Bytes.EMPTY);
     }

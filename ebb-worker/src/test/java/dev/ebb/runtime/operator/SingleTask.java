@@ -31,6 +31,10 @@ final class SingleTask implements ChainOutput {
   final List<String> outputs = new ArrayList<>();
   final List<Message> deadLetters = new ArrayList<>();
   final List<Bytes> handoffs = new ArrayList<>();
+
+  /** Those of {@link #handoffs} that were routed in batches, in the form that they had then. */
+  final HandoffBuffer handoffBuffer = new HandoffBuffer();
+
   final CallGuard guard = new CallGuard(Runnable::run);
   final TaskState state;
   final ChainExecutor executor;
@@ -118,6 +122,12 @@ final class SingleTask implements ChainOutput {
   @Override
   public void appendHandoff(int targetChain, int targetShard, Encoder record) {
     handoffs.add(Bytes.wrap(record.toByteArray()));
+  }
+
+  @Override
+  public void appendHandoffs(HandoffBuffer batch) {
+    handoffBuffer.addAll(batch);
+    ChainOutput.super.appendHandoffs(batch);
   }
 
   @Override
