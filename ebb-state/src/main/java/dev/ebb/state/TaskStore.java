@@ -25,6 +25,9 @@ public interface TaskStore extends AutoCloseable {
   /** The longest value. A longer one causes an {@link IllegalArgumentException}. */
   int MAX_VALUE_BYTES = 32 << 20;
 
+  /** The offset of a hint at all of a value, as far as that is small. */
+  int WHOLE_VALUE = -1;
+
   /**
    * Replaces the content of {@code value} with the stored value, and returns whether there is one.
    *
@@ -46,7 +49,10 @@ public interface TaskStore extends AutoCloseable {
   /** Removes the value of {@code key}, without reading the disk. */
   void remove(Encoder key);
 
-  /** Notes that the value of {@code key} will soon be read at {@code valueOffset}. A hint only. */
+  /**
+   * Notes that the value of {@code key} will soon be read at {@code valueOffset}, which may be
+   * {@link #WHOLE_VALUE}. A hint only.
+   */
   void addPrefetch(Encoder key, int valueOffset);
 
   /** Loads the noted entries into the CPU's cache, together. It reads no file. */

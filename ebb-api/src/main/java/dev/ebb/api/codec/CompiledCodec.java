@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * The template that {@link CodecHandles#compile} defines as a hidden class, once per codec. The JIT
  * compiler inlines a method handle only if it is a constant, hence the static fields.
  */
-final class CompiledCodec implements Codec<Object>, CodecHandles.Compiled {
+final class CompiledCodec extends VirtualCodec implements CodecHandles.Compiled {
   private static final String TYPE_NAME = getClassData(String.class, 0);
   private static final MethodHandle WRITER = getClassData(MethodHandle.class, 1);
   private static final MethodHandle READER = getClassData(MethodHandle.class, 2);

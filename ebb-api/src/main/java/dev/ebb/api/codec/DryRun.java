@@ -44,7 +44,11 @@ public final class DryRun {
   /** Throws what encoding {@code value} would. */
   public void checkValue(Object value) {
     scratch.clear();
-    codec.encode(value, scratch);
+    if (codec instanceof VirtualCodec compiled) {
+      compiled.encode(value, scratch);
+    } else {
+      codec.encode(value, scratch);
+    }
   }
 
   /** Like {@link #checkValue}, and returns about the size of the encoding. */

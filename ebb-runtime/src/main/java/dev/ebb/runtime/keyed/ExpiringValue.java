@@ -3,6 +3,7 @@ package dev.ebb.runtime.keyed;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.api.state.ValueState;
+import dev.ebb.state.TaskStore;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,7 +58,7 @@ final class ExpiringValue<V> implements ValueState<V>, Prefetchable {
 
   @Override
   public void prefetch() {
-    table.select().addPrefetch(0);
+    table.select().addPrefetch(TaskStore.WHOLE_VALUE);
   }
 
   private @Nullable Encoder findEntry() {

@@ -6,6 +6,7 @@ import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.state.BulkRead;
 import dev.ebb.state.StateUnavailableException;
+import dev.ebb.state.TaskStore;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -13,9 +14,6 @@ import org.jspecify.annotations.Nullable;
 public record KeyedTable(TaskState state, int table, BatchKeys keys, AccessHistory history) {
   /** A call that has read fewer elements is cheap to repeat. */
   private static final int MIN_ELEMENT_READS_FOR_WINDOW = 16;
-
-  /** A hint loads an entry's start in any case, and two further lines from its offset on. */
-  private static final int PREFETCHED_VALUE_OFFSET = 64;
 
   public KeyedTable(TaskState state, int table, BatchKeys keys) {
     this(state, table, keys, keys.openHistory(table));
@@ -27,9 +25,9 @@ public record KeyedTable(TaskState state, int table, BatchKeys keys, AccessHisto
     return state;
   }
 
-  /** Hints at that entry, which may span a few cache lines. */
+  /** Hints at that entry. */
   void prefetchOwnEntry() {
-    select().addPrefetch(PREFETCHED_VALUE_OFFSET);
+    select().addPrefetch(TaskStore.WHOLE_VALUE);
   }
 
   /** Selects one of the current key's entries. Each {@code section} has its own names. */

@@ -22,6 +22,11 @@ public final class StageState implements StatePrefetcher {
   private final RecentHandles handles = new RecentHandles();
   private List<Prefetchable> prefetchedStates = List.of();
 
+  /** The last argument of {@link #hasMap}, which each call may repeat, and its tables. */
+  private @Nullable String checkedMapName;
+
+  private List<TaskState.Table> checkedMapTables = List.of();
+
   public StageState(TaskState state, String stageName, BatchKeys keys, StateExpiry expiry) {
     this.state = state;
     this.keys = keys;
@@ -72,10 +77,14 @@ public final class StageState implements StatePrefetcher {
     return value != null ? value : factory.openValue(descriptor).find();
   }
 
-  /** Returns whether the task has a table of the state {@code stateName}, in any form. */
-  public boolean hasTable(String kind, String stateName) {
-    String tableName = factory.getTableName(kind, stateName);
-    return state.getTable(tableName).exists() || factory.expiry().getTable(tableName).exists();
+  /** Returns whether the task has a table of the map {@code stateName}, in any form. */
+  public boolean hasMap(String stateName) {
+    if (!stateName.equals(checkedMapName)) {
+      String tableName = factory.getTableName("map", stateName);
+      checkedMapTables = List.of(state.getTable(tableName), factory.expiry().getTable(tableName));
+      checkedMapName = stateName;
+    }
+    return checkedMapTables.getFirst().exists() || checkedMapTables.getLast().exists();
   }
 
   /** Returns the current version's schema of a state's values, if the task has used that state. */

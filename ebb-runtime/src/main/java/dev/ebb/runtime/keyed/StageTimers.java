@@ -255,7 +255,11 @@ public final class StageTimers {
     }
     if (timers.getFirstDueTimeMs() <= wakeup.dueTimeMs) {
       long firstTimeMs = timers.removeTimer(0);
-      store(timers);
+      long nextDueTimeMs = timers.getFirstDueTimeMs();
+      if (nextDueTimeMs > wakeup.dueTimeMs && nextDueTimeMs != Long.MAX_VALUE) {
+        timers.removeWakeupsThrough(wakeup.dueTimeMs); // This saves the last call its write.
+      }
+      storeWithWakeup(timers);
       return OptionalLong.of(firstTimeMs);
     }
     timers.removeWakeupsThrough(wakeup.dueTimeMs);

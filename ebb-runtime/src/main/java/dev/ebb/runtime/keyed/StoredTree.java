@@ -146,10 +146,15 @@ final class StoredTree {
     int oldSize = getSize();
     while (seekForward(fromKey, /* isInclusive= */ true) && (toKey == null || isBelow(toKey))) {
       TreeNode leaf = getLeaf();
-      removeCells(
+      int cellCount = leaf.getCellCount();
+      int end =
           toKey == null
-              ? leaf.getCellCount()
-              : leaf.findCell(leaf.cursor, toKey, /* isInclusive= */ true));
+              ? cellCount
+              : leaf.findCell(leaf.cursor + 1, toKey, /* isInclusive= */ true);
+      removeCells(end);
+      if (end < cellCount) {
+        break;
+      }
     }
     if (size != oldSize) {
       writeRoot();
@@ -157,7 +162,7 @@ final class StoredTree {
   }
 
   private TreeNode getLeaf() {
-    return path.get(leafDepth);
+    return leafDepth == 0 ? root : path.get(leafDepth);
   }
 
   private void readRoot() {
@@ -198,8 +203,8 @@ final class StoredTree {
   }
 
   private void clearCachedPath() {
-    for (TreeNode node : path) {
-      node.id = NO_ID;
+    for (int depth = 1; depth < path.size(); depth++) {
+      path.get(depth).id = NO_ID;
     }
   }
 

@@ -8,6 +8,7 @@ import dev.ebb.runtime.jit.ClassCopies;
 import dev.ebb.runtime.schema.TaggedCodec;
 import dev.ebb.state.Cells;
 import dev.ebb.state.KeyBatch;
+import dev.ebb.state.TaskStore;
 import dev.ebb.state.cache.NativeCells;
 import java.lang.invoke.MethodHandles;
 import java.util.List;
@@ -118,7 +119,7 @@ public class StoredValue<V> implements ValueState<V>, Prefetchable {
   @Override
   public void prefetch() {
     if (table.exists()) {
-      selectOwnEntry().addPrefetch(0);
+      selectOwnEntry().addPrefetch(TaskStore.WHOLE_VALUE);
     }
   }
 

@@ -7,6 +7,7 @@ import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
+import dev.ebb.state.TaskStore;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -113,7 +114,7 @@ public final class WakeupQueue {
   void prefetchBuckets(LongList dueTimesMs) {
     for (int index = 0; index < dueTimesMs.size(); index++) {
       if (index == 0 || dueTimesMs.getLong(index) != dueTimesMs.getLong(index - 1)) {
-        selectBucket(dueTimesMs.getLong(index)).addPrefetch(CHUNK_BYTES / 4);
+        selectBucket(dueTimesMs.getLong(index)).addPrefetch(TaskStore.WHOLE_VALUE);
       }
     }
     state.getStore().runPrefetches();

@@ -303,7 +303,7 @@ sealed class KeyedOperator extends Operator
   @Override
   public boolean hasUsedMap(String stateName) {
     // An earlier release may have left it under another name.
-    return chain.upgrade != null || state.hasTable("map", stateName);
+    return chain.upgrade != null || state.hasMap(stateName);
   }
 
   @Override

@@ -155,6 +155,9 @@ public final class CacheEntry {
   }
 
   private static boolean hasLaterWords(long address, byte[] key, int offset, int length) {
+    if (length <= 2 * Long.BYTES) { // The setup of a compiled loop costs more than one word.
+      return hasWord(address + Long.BYTES, key, offset + Long.BYTES, length - Long.BYTES);
+    }
     for (int index = Long.BYTES; index < length; index += Long.BYTES) {
       if (!hasWord(address + index, key, offset + index, length - index)) {
         return false;

@@ -1,6 +1,7 @@
 package dev.ebb.state.cache;
 
 import dev.ebb.api.codec.Encoder;
+import dev.ebb.state.TaskStore;
 import java.util.Arrays;
 
 /**
@@ -15,6 +16,7 @@ final class Prefetcher {
   private static final int CAPACITY = 256;
   private static final int MIN_CAPACITY = 8;
   private static final int CACHE_LINE_BYTES = 64;
+  private static final int MAX_WHOLE_BYTES = 1024;
 
   /** The hashes of the hinted keys, and then their entries. */
   private long[] hints = {};
@@ -49,10 +51,20 @@ final class Prefetcher {
       long entry = hints[position];
       if (entry != CacheEntry.NONE && hintedOffsets[position] > 0) {
         addRange(entry, entry + CacheEntry.locateValue(entry, hintedOffsets[position]));
+      } else if (entry != CacheEntry.NONE && hintedOffsets[position] == TaskStore.WHOLE_VALUE) {
+        addValue(entry);
       }
     }
     hintCount = 0;
     loadRanges();
+  }
+
+  private void addValue(long entry) {
+    long end = entry + CacheEntry.locateValue(entry, MAX_WHOLE_BYTES);
+    long secondLine = (entry & -CACHE_LINE_BYTES) + CACHE_LINE_BYTES;
+    for (long line = secondLine; line < end; line += 2 * CACHE_LINE_BYTES) {
+      addRange(entry, line);
+    }
   }
 
   /** Adds the start of {@code entry}, and two lines from {@code address} on, which is within it. */

@@ -17,11 +17,21 @@ public final class KeyHash {
   private KeyHash() {}
 
   public static long compute(byte[] array, int offset, int length, long seed) {
-    long hash = seed;
-    for (int index = 0; index < length; index += Long.BYTES) {
+    long hash = length > 0 ? mix(seed ^ readWord(array, offset, length)) : seed;
+    // The setup of a compiled loop costs more than a short key's words.
+    if (length > Long.BYTES) {
+      hash = mix(hash ^ readWord(array, offset + Long.BYTES, length - Long.BYTES));
+    }
+    return mix(
+        (length > 2 * Long.BYTES ? addLaterWords(hash, array, offset, length) : hash) + length);
+  }
+
+  private static long addLaterWords(long start, byte[] array, int offset, int length) {
+    long hash = start;
+    for (int index = 2 * Long.BYTES; index < length; index += Long.BYTES) {
       hash = mix(hash ^ readWord(array, offset + index, length - index));
     }
-    return mix(hash + length);
+    return hash;
   }
 
   /** Reads a little-endian word, whose bytes from {@code length} on are zero. */
