@@ -29,6 +29,7 @@ import dev.ebb.planner.Planner;
 import dev.ebb.planner.RateHistory;
 import dev.ebb.planner.ScalingPolicy;
 import dev.ebb.planner.WorkerSlot;
+import dev.ebb.planner.schedule.ArrivalLimits;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -127,7 +128,7 @@ final class Leader implements Sessions.WorkerListener, AutoCloseable {
             proposer,
             () -> state.getRecovery().isListingSegments() ? List.of() : state.listLogs());
     metadataRecovery = new MetadataRecovery(loop, network, state, proposer, logMaintenance);
-    arrivals = new ArrivalLimits(loop, state, reports);
+    arrivals = MigrationScheduler.createLimits(loop, state);
     standbys = new StandbyPlacement(loop, state, reports, arrivals, sessions::send);
     recovery =
         new Recovery(
@@ -140,7 +141,9 @@ final class Leader implements Sessions.WorkerListener, AutoCloseable {
             standbys,
             verifier::isInUploadedSnapshot);
     detector.setFailureListener(this::prepareFailover);
-    migrations = new MigrationScheduler(loop, state, reports, arrivals, standbys, sessions::send);
+    migrations =
+        new MigrationScheduler(
+            loop, state, reports, arrivals, standbys, sessions::send, proposer::getCommitDelay);
     provisioning =
         new Provisioning(
             loop, state, verifier, proposer, environment.provisioner(), sessions::isConnected);
@@ -213,7 +216,7 @@ final class Leader implements Sessions.WorkerListener, AutoCloseable {
       assignTasks();
     }
     if (haveMembersChanged || !changes.routes().isEmpty()) {
-      migrations.startMigrations();
+      migrations.scheduleStart();
     }
   }
 
@@ -253,6 +256,7 @@ final class Leader implements Sessions.WorkerListener, AutoCloseable {
     slowLinks.close();
     logMaintenance.close();
     metadataRecovery.close();
+    migrations.close();
     provisioning.close();
     operatorService.close();
   }
@@ -305,7 +309,7 @@ final class Leader implements Sessions.WorkerListener, AutoCloseable {
   @Override
   public void onStandbysReady(Incarnation worker, List<Route> sources) {
     standbys.recordReadyStandbys(worker, sources);
-    migrations.startMigrations();
+    migrations.scheduleStart();
   }
 
   @Override
@@ -327,7 +331,7 @@ final class Leader implements Sessions.WorkerListener, AutoCloseable {
         monitor.recordReport(worker.node(), report, message.usage());
         tableLoads.addReport(report).ifPresent(sessions::broadcast);
         if (arrivals.recordReport(worker, report)) {
-          migrations.startMigrations();
+          migrations.scheduleStart();
         }
       } catch (IllegalArgumentException e) {
         LOG.warn("Ignoring a report: {}", e.getMessage());
@@ -416,7 +420,7 @@ final class Leader implements Sessions.WorkerListener, AutoCloseable {
     // A task that the plan leaves in place may have moved meanwhile, and must not return.
     var plannedMoves = new HashMap<>(plan.placement());
     plannedMoves.entrySet().removeAll(snapshot.placement().entrySet());
-    arrivals.updateLimits();
+    migrations.updateLimits();
     if (config.keepsStandbys()) {
       standbys.assignStandbys(plan, migrations::findTarget);
     }

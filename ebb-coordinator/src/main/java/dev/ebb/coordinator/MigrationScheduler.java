@@ -7,11 +7,13 @@ import dev.ebb.cluster.control.ControlMessage;
 import dev.ebb.cluster.control.ControlMessage.Migrate;
 import dev.ebb.cluster.control.Route;
 import dev.ebb.cluster.control.TaskReport;
+import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.metadata.Member;
 import dev.ebb.coordinator.state.ClusterState;
 import dev.ebb.coordinator.state.Membership;
 import dev.ebb.coordinator.state.OwnershipTable;
+import dev.ebb.planner.schedule.ArrivalLimits;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -22,6 +24,8 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,7 +34,7 @@ import org.slf4j.LoggerFactory;
  * Moves tasks toward the planned placement, within the {@link ArrivalLimits}. Each attempt has one
  * deadline, which its source enforces. A task whose attempt has failed waits before the next one.
  */
-final class MigrationScheduler {
+final class MigrationScheduler implements AutoCloseable {
   /** The fixed cost of a migration, in bytes of its copy. */
   private static final double MIGRATION_OVERHEAD_BYTES = 512 << 10;
 
@@ -43,6 +47,15 @@ final class MigrationScheduler {
   private static final Duration MIN_BACKOFF = Duration.ofMillis(500);
   private static final Duration MAX_BACKOFF = Duration.ofSeconds(16);
 
+  /**
+   * A handover is undone after 600 ms, so one would probably fail if commands wait longer than
+   * this.
+   */
+  private static final Duration MAX_COMMIT_DELAY = Duration.ofMillis(300);
+
+  private static final int MAX_IMMEDIATE_MOVES = 100;
+  private static final Duration START_DELAY_PER_MOVE = Duration.ofNanos(50_000);
+
   private final EventLoop loop;
   private final Membership membership;
   private final OwnershipTable ownerships;
@@ -50,10 +63,12 @@ final class MigrationScheduler {
   private final ArrivalLimits limits;
   private final StandbyPlacement standbys;
   private final BiConsumer<Incarnation, ControlMessage> sender;
+  private final Supplier<Duration> commitDelay;
   private final List<Move> plannedMoves = new ArrayList<>();
   private final SortedMap<TaskId, Migration> migrations = new TreeMap<>();
 
   private final SortedMap<TaskId, Failure> failures = new TreeMap<>();
+  private @Nullable Cancellable scheduledStart;
 
   private record Move(Route source, Incarnation target) {}
 
@@ -62,13 +77,16 @@ final class MigrationScheduler {
   /** The latest of a task's consecutive failed attempts. */
   private record Failure(Move move, String reason, Duration backoff, long retryNanos) {}
 
+  /** {@code commitDelay} returns the time for which the entry in flight has waited. */
   MigrationScheduler(
       EventLoop loop,
       ClusterState state,
       Reports reports,
       ArrivalLimits limits,
       StandbyPlacement standbys,
-      BiConsumer<Incarnation, ControlMessage> sender) {
+      BiConsumer<Incarnation, ControlMessage> sender,
+      Supplier<Duration> commitDelay) {
+    this.commitDelay = commitDelay;
     this.loop = loop;
     this.membership = state.getMembership();
     this.ownerships = state.getOwnerships();
@@ -76,6 +94,22 @@ final class MigrationScheduler {
     this.limits = limits;
     this.standbys = standbys;
     this.sender = sender;
+  }
+
+  static ArrivalLimits createLimits(EventLoop loop, ClusterState state) {
+    Membership membership = state.getMembership();
+    return new ArrivalLimits(
+        loop::getNanoTime,
+        worker -> !membership.isFenced(worker) && membership.isCordoned(worker.node()),
+        state.getOwnerships().listLiveRoutes());
+  }
+
+  void updateLimits() {
+    limits.updateLimits(
+        membership.listRunningWorkers().stream()
+            .map(Member::getIncarnation)
+            .collect(Collectors.toSet()),
+        ownerships.getRecords().size());
   }
 
   int getMigrationCount() {
@@ -90,8 +124,8 @@ final class MigrationScheduler {
 
   /**
    * Replaces the moves that have not started. Those from the busiest workers go first, except that
-   * draining workers wait for the room that the others make. Each source starts with its moves to
-   * ready standbys.
+   * draining workers wait for the room that the others make, and are emptied one after another.
+   * Each source starts with its moves to ready standbys.
    */
   void adoptPlacement(Map<TaskId, NodeId> placement) {
     plannedMoves.clear();
@@ -102,9 +136,18 @@ final class MigrationScheduler {
         plannedMoves.add(new Move(route, target));
       }
     }
+    Map<Incarnation, Long> moveCounts =
+        plannedMoves.stream()
+            .collect(Collectors.groupingBy(move -> move.source().owner(), Collectors.counting()));
     plannedMoves.sort(
         Comparator.<Move, Boolean>comparing(move -> isDraining(move.source().owner()))
-            .thenComparingDouble(move -> -reports.getWorkerLoad(move.source().owner()))
+            .thenComparingDouble(
+                move -> {
+                  Incarnation owner = move.source().owner();
+                  return isDraining(owner)
+                      ? moveCounts.getOrDefault(owner, 0L)
+                      : -reports.getWorkerLoad(owner);
+                })
             .thenComparing(this::needsSeed)
             .thenComparingDouble(move -> -computeLoadPerByte(move.source())));
   }
@@ -112,9 +155,8 @@ final class MigrationScheduler {
   void recordAbort(ControlMessage.MigrationAborted abort) {
     Migration migration = migrations.get(abort.task());
     if (migration != null && migration.attemptId() == abort.attemptId()) {
-      endMigration(migration.move());
       recordFailure(migration.move(), abort.reason());
-      startMigrations();
+      scheduleStart();
     }
   }
 
@@ -140,10 +182,35 @@ final class MigrationScheduler {
     migrations.values().forEach(this::sendRequest);
   }
 
+  /** Calls {@link #startMigrations} soon. Its time grows with the plan, and so do its intervals. */
+  void scheduleStart() {
+    if (plannedMoves.size() <= MAX_IMMEDIATE_MOVES) {
+      startMigrations();
+    } else if (scheduledStart == null) {
+      scheduledStart =
+          loop.schedule(
+              START_DELAY_PER_MOVE.multipliedBy(plannedMoves.size()),
+              () -> {
+                scheduledStart = null;
+                startMigrations();
+              });
+    }
+  }
+
+  @Override
+  public void close() {
+    if (scheduledStart != null) {
+      scheduledStart.cancel();
+    }
+  }
+
   /** Retires the migrations that have ended, and starts those that have room. */
   void startMigrations() {
     retireMigrations();
     plannedMoves.removeIf(this::isObsolete);
+    if (commitDelay.get().compareTo(MAX_COMMIT_DELAY) > 0) {
+      return;
+    }
     for (Move move : plannedMoves) {
       if (isFreeToMove(move.source())
           && isListening(move.target())
@@ -222,7 +289,6 @@ final class MigrationScheduler {
       if (isObsolete(move)) {
         endMigration(move);
       } else if (getRemainingTime(migration).plus(REPORT_MARGIN).isNegative()) {
-        endMigration(move);
         recordFailure(move, "its source has not answered");
       }
     }
@@ -238,6 +304,8 @@ final class MigrationScheduler {
   private void recordFailure(Move move, String reason) {
     TaskId task = move.source().task();
     Failure previous = failures.get(task);
+    migrations.remove(task);
+    limits.abortMove(task, move.target(), /* isRepeated= */ previous != null);
     Duration backoff =
         previous == null
             ? MIN_BACKOFF

@@ -73,6 +73,7 @@ final class Proposer implements MetadataClient, AutoCloseable {
   private boolean isPausing;
   private boolean hasUrgentCommand;
   private boolean isCommitting;
+  private long commitStartNanos;
   private boolean isClosed;
 
   private record Proposal(Command command, Consumer<Outcome> onOutcome) {}
@@ -93,6 +94,11 @@ final class Proposer implements MetadataClient, AutoCloseable {
   /** Proposes a command whose caller learns of its effect from the state. */
   void propose(Command command) {
     propose(command, outcome -> LOG.debug("{}: {}", command, outcome));
+  }
+
+  /** Returns the time for which the entry in flight has waited, or 0. */
+  Duration getCommitDelay() {
+    return Duration.ofNanos(isCommitting ? loop.getNanoTime() - commitStartNanos : 0);
   }
 
   int getQueueLength() {
@@ -150,6 +156,7 @@ final class Proposer implements MetadataClient, AutoCloseable {
   private void scheduleNextBatch() {
     if (!isCommitting && !queue.isEmpty() && (hasUrgentCommand || !isPausing)) {
       isCommitting = true;
+      commitStartNanos = loop.getNanoTime();
       loop.execute(this::commitNextBatch);
     }
   }

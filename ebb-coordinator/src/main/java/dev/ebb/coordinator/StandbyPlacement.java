@@ -12,12 +12,13 @@ import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.metadata.Member;
 import dev.ebb.cluster.metadata.NodeDescriptor;
 import dev.ebb.cluster.metadata.Ownership;
-import dev.ebb.coordinator.ArrivalLimits.SeedPurpose;
 import dev.ebb.coordinator.state.ClusterState;
 import dev.ebb.coordinator.state.Membership;
 import dev.ebb.coordinator.state.OwnershipTable;
 import dev.ebb.planner.Explanation;
 import dev.ebb.planner.Plan;
+import dev.ebb.planner.schedule.ArrivalLimits;
+import dev.ebb.planner.schedule.ArrivalLimits.SeedPurpose;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -223,7 +224,7 @@ final class StandbyPlacement {
       var chainsByNode = new HashMap<NodeId, Set<Integer>>();
       for (Route route : routes) {
         TaskId task = route.task();
-        NodeId node = plan.intendedPlacement().getOrDefault(task, route.owner().node());
+        NodeId node = plan.placement().getOrDefault(task, route.owner().node());
         chainsByNode.computeIfAbsent(node, _ -> new HashSet<>()).add(task.chain());
         executionLoads.merge(route.owner(), reports.getTaskLoad(task), Double::sum);
         Incarnation target = membership.getActiveWorker(node);
@@ -347,7 +348,7 @@ final class StandbyPlacement {
           getOwner(route),
           route.task().chain(),
           overheadFactor * reports.getTaskLoad(route.task()),
-          limits.hasLargeSeed(route));
+          limits.hasLargeSeed(route.task()));
     }
 
     private List<StandbySpread.Candidate> listCandidates(

@@ -8,6 +8,7 @@ import dev.ebb.cluster.control.ControlMessage.Migrate;
 import dev.ebb.cluster.control.Route;
 import dev.ebb.cluster.metadata.Command;
 import dev.ebb.cluster.metadata.Member;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -17,74 +18,111 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ArrivalLimitsTest {
   private static final long LARGE_BYTES = 20 << 20;
 
-  @ParameterizedTest(name = "load {0}, {1} bytes")
-  @CsvSource({"0.001, 20000000", "0.1, 1000"})
-  void startsTheNextLargeArrivalOnceTheTargetHasAbsorbedTheLast(double load, long cachedBytes) {
-    var cluster = SchedulingCluster.createSettled(4, 4, load, cachedBytes);
-    Incarnation target = cluster.getWorker(3);
-    IntStream.range(0, 12).forEach(shard -> cluster.planMove(new TaskId(0, shard), target));
-    IntStream.range(0, 3).mapToObj(cluster::getWorker).forEach(cluster.saturatedWorkers::add);
+  /** Each task may add 0.2, and a worker has room up to 0.92. */
+  @ParameterizedTest(name = "at the load {0}")
+  @CsvSource({"0.1, 4", "0.5, 2", "0.75, 1"})
+  void startsTheMovesForWhichTheTargetHasRoomAndMoreAfterItsNextReport(
+      double load, int expectedCount) {
+    var cluster = SchedulingCluster.createSettled(4, 4, 0.1, 1000);
+    cluster.workerLoad = load;
+    IntStream.range(0, 12)
+        .forEach(shard -> cluster.planMove(new TaskId(0, shard), cluster.getWorker(3)));
 
     cluster.runSeconds(5);
-    assertThat(cluster.requests).hasSize(1);
-
+    assertThat(cluster.requests).hasSize(expectedCount);
     cluster.finishMoves();
     assertThat(cluster.requests).isEmpty();
     cluster.runSeconds(1);
-    assertThat(cluster.requests).hasSize(1);
-
-    cluster.finishMoves();
-    cluster.saturatedWorkers.add(target);
-    cluster.runSeconds(2);
-    assertThat(cluster.requests).isEmpty();
-    cluster.runSeconds(1);
-    assertThat(cluster.requests).as("the moves to a target that stays saturated").hasSize(1);
-  }
-
-  @ParameterizedTest(name = "between workers with the load {0}")
-  @CsvSource({"0.1, 12", "0.5, 4"})
-  void movesSeveralSmallTasksAtOnceAndAwaitsReportsOnlyUnderLoad(double load, int expectedCount) {
-    var cluster = SchedulingCluster.createSettled(2, 12, 0.001, 1000);
-    cluster.workerLoad = load;
-    planDrain(cluster, 0, 1, 1);
-
-    cluster.runSeconds(1);
-    IntStream.range(0, 3).forEach(_ -> cluster.finishMoves());
-
-    assertThat(cluster.listRoutes(cluster.getWorker(1))).hasSize(12 + expectedCount);
+    assertThat(cluster.requests).hasSize(expectedCount);
   }
 
   @Test
-  void letsNoStalledMoveBlockItsTargetUntilItsDeadline() {
-    var cluster = SchedulingCluster.createSettled(2, 2, 0.1, LARGE_BYTES);
+  void movesNothingToABusierWorkerUntilThatHasLastedTenSeconds() {
+    var cluster = SchedulingCluster.createSettled(2, 4, 0.1, 1000);
+    cluster.saturatedWorkers.add(cluster.getWorker(1));
     planDrain(cluster, 0, 1, 1);
 
-    cluster.runSeconds(20);
+    cluster.runSeconds(10);
+    assertThat(cluster.requests).isEmpty();
+    cluster.runSeconds(1);
+    assertThat(cluster.requests).hasSize(1);
+  }
+
+  @Test
+  void limitsTheLargeSeedsToOneTarget() {
+    var cluster = SchedulingCluster.createSettled(4, 4, 0.001, LARGE_BYTES);
+    IntStream.range(0, 12)
+        .forEach(shard -> cluster.planMove(new TaskId(0, shard), cluster.getWorker(3)));
+
+    cluster.runSeconds(5);
 
     assertThat(cluster.requests).hasSize(2);
   }
 
   @Test
-  void limitsTheLargeArrivalsFromOneSource() {
+  void givesANewWorkerHundredsOfSmallTasksOfASaturatedOneWithinSeconds() {
+    var cluster = SchedulingCluster.createSettled(1, 600, 0.001, 1000);
+    cluster.saturatedWorkers.add(cluster.getWorker(0));
+    cluster.workerLoad = 0.2;
+    Incarnation target = cluster.addWorker();
+    IntStream.range(0, 300).forEach(shard -> cluster.planMove(new TaskId(0, shard), target));
+
+    for (int second = 0; second < 6; second++) {
+      cluster.runSeconds(1);
+      // A handover takes a quarter of a second.
+      IntStream.range(0, 4).forEach(_ -> cluster.finishMoves());
+    }
+
+    assertThat(cluster.listRoutes(target)).hasSize(300);
+  }
+
+  @Test
+  void letsNoStalledMoveBlockItsTargetUntilItsDeadline() {
+    var cluster = SchedulingCluster.createSettled(2, 2, 0.3, LARGE_BYTES);
+    planDrain(cluster, 0, 1, 1);
+
+    cluster.runSeconds(10);
+    assertThat(cluster.requests).hasSize(1);
+    cluster.runSeconds(10);
+    assertThat(cluster.requests).hasSize(2);
+  }
+
+  @Test
+  void limitsTheMovesFromOneSource() {
     var cluster = SchedulingCluster.createSettled(24, 8, 0.001, LARGE_BYTES);
     planDrain(cluster, 0, 1, 8);
 
     cluster.runSeconds(3);
 
-    assertThat(cluster.requests).hasSize(2);
+    assertThat(cluster.requests).hasSize(4);
   }
 
-  @ParameterizedTest(name = "load {0}, {1} bytes")
-  @CsvSource({"0.001, 20000000, 9", "0.1, 1000, 3"})
-  void limitsTheLargeArrivalsOfTheCluster(double load, long cachedBytes, int expectedCount) {
-    var cluster = SchedulingCluster.createSettled(24, 1, load, cachedBytes);
-    for (int index = 0; index < 24; index++) {
-      cluster.planMove(new TaskId(0, index), cluster.getWorker((index + 1) % 24));
+  @Test
+  void halvesTheMovesOfTheClusterOncePerRoundOfFailuresAndRegainsThemSlowly() {
+    var cluster = createRotatingCluster();
+
+    for (int expectedCount : List.of(50, 25, 12, 6, 3, 2, 2)) {
+      cluster.runSeconds(1);
+      assertThat(cluster.requests).hasSize(expectedCount);
+      cluster.abortMoves();
     }
+    for (int second = 0; second < 10; second++) {
+      cluster.runSeconds(1);
+      cluster.finishMoves();
+    }
+    assertThat(cluster.requests).hasSizeBetween(4, 8);
+  }
+
+  @Test
+  void startsNoMoveWhileTheLeaderCommitsSlowly() {
+    var cluster = createRotatingCluster();
+    cluster.commitDelay = Duration.ofMillis(400);
 
     cluster.runSeconds(3);
-
-    assertThat(cluster.requests).hasSize(expectedCount);
+    assertThat(cluster.requests).isEmpty();
+    cluster.commitDelay = Duration.ofMillis(20);
+    cluster.runSeconds(1);
+    assertThat(cluster.requests).isNotEmpty();
   }
 
   @Test
@@ -148,7 +186,7 @@ class ArrivalLimitsTest {
 
   @Test
   void waitsLongerForANewWorkerThatItsFirstTaskSaturates() {
-    var cluster = SchedulingCluster.createSettled(2, 4, 0.001, 1000);
+    var cluster = SchedulingCluster.createSettled(2, 4, 0.04, 1000);
     Incarnation target = cluster.addWorker();
     planDrain(cluster, 0, 2, 1);
     cluster.runSeconds(1);
@@ -181,7 +219,11 @@ class ArrivalLimitsTest {
           assertThat(cluster.standbys.findReadyStandby(route)).isNotNull();
         }
       }
-      seedCount += cluster.seeds.size();
+      seedCount +=
+          (int)
+              cluster.seeds.keySet().stream()
+                  .filter(task -> cluster.migrations.findTarget(task) == null)
+                  .count();
       cluster.finishSeeds();
       cluster.finishMoves();
     }
@@ -204,6 +246,15 @@ class ArrivalLimitsTest {
     cluster.runSeconds(10);
     assertThat(cluster.seeds.values())
         .containsExactlyInAnyOrder(cluster.getWorker(0), cluster.getWorker(1));
+  }
+
+  /** Plans to move the task of each of 200 workers to the next one. */
+  private static SchedulingCluster createRotatingCluster() {
+    var cluster = SchedulingCluster.createSettled(200, 1, 0.1, 1000);
+    for (int index = 0; index < 200; index++) {
+      cluster.planMove(new TaskId(0, index), cluster.getWorker((index + 1) % 200));
+    }
+    return cluster;
   }
 
   /** Plans to spread one worker's tasks over {@code targetCount} consecutive workers. */

@@ -62,8 +62,8 @@ class ScalingTest {
     cluster.scale(4);
     cluster.waitForWorkers(4);
     cluster.waitForStatus(90, each -> each.migrations().completed() == 18);
-    // Each of the three targets admits four small moves.
-    assertThat(source.maxOutgoingCount).isEqualTo(3 * 4);
+    // One source has at most four moves in progress.
+    assertThat(source.maxOutgoingCount).isEqualTo(4);
 
     cluster.scale(2);
     ClusterStatus status = cluster.waitForWorkers(2);

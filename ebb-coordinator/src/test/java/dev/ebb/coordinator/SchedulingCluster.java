@@ -17,6 +17,7 @@ import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.metadata.Command;
 import dev.ebb.coordinator.state.ClusterState;
 import dev.ebb.planner.Plan;
+import dev.ebb.planner.schedule.ArrivalLimits;
 import dev.ebb.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -47,6 +48,7 @@ final class SchedulingCluster {
   final Set<Incarnation> warmingWorkers = new HashSet<>();
   double workerLoad = 0.5;
   boolean keepsStandbys;
+  Duration commitDelay = Duration.ZERO;
 
   private final Reports reports = new Reports();
   private final ArrivalLimits limits;
@@ -58,10 +60,11 @@ final class SchedulingCluster {
   SchedulingCluster(int taskCount) {
     state.apply(new Command.Deploy("cluster", Fixtures.createDeployment(taskCount)));
     EventLoop loop = simulation.addMachine("leader").getLoop();
-    limits = new ArrivalLimits(loop, state, reports);
+    limits = MigrationScheduler.createLimits(loop, state);
     standbys = new StandbyPlacement(loop, state, reports, limits, this::recordMessage);
     migrations =
-        new MigrationScheduler(loop, state, reports, limits, standbys, this::recordMessage);
+        new MigrationScheduler(
+            loop, state, reports, limits, standbys, this::recordMessage, () -> commitDelay);
     shedder = new LoadShedder(loop, state.getOwnerships(), reports, standbys, migrations);
   }
 
@@ -112,7 +115,7 @@ final class SchedulingCluster {
     for (int second = 0; second < secondCount; second++) {
       simulation.runFor(Duration.ofSeconds(1));
       workers.forEach(this::sendReport);
-      limits.updateLimits();
+      migrations.updateLimits();
       if (keepsStandbys) {
         var plan = new Plan(workers.size(), placement, List.of(), Duration.ZERO, "", null);
         standbys.assignStandbys(plan, migrations::findTarget);
@@ -137,6 +140,19 @@ final class SchedulingCluster {
     requests.clear();
     reportStandbys();
     migrations.startMigrations();
+  }
+
+  /** Fails the moves in progress, and plans them no more. */
+  void abortMoves() {
+    List<Migrate> aborted = List.copyOf(requests);
+    requests.clear();
+    aborted.forEach(request -> placement.remove(request.task()));
+    migrations.adoptPlacement(Map.of());
+    aborted.forEach(
+        request ->
+            migrations.recordAbort(
+                new ControlMessage.MigrationAborted(
+                    request.task(), request.attemptId(), "timeout")));
   }
 
   void finishSeeds() {

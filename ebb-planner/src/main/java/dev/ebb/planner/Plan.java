@@ -8,12 +8,10 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the cluster should look like now. Each plan replaces the previous one.
+ * What the cluster should look like. Each plan replaces the previous one.
  *
  * @param workerCount the desired number of non-draining workers, which may exceed those present
- * @param placement the owner of every task, after the moves that may start now; empty if there is
- *     no active worker
- * @param intendedPlacement the owners after the later moves too, which standbys can prepare
+ * @param placement the owner that every task should get; empty if there is no active worker
  * @param workersToRelease the workers that should start to drain
  * @param reason why this worker count was chosen, for operators
  * @param explanation null from a planner that has no cost model
@@ -21,19 +19,7 @@ import org.jspecify.annotations.Nullable;
 public record Plan(
     int workerCount,
     Map<TaskId, NodeId> placement,
-    Map<TaskId, NodeId> intendedPlacement,
     List<NodeId> workersToRelease,
     Duration flushInterval,
     String reason,
-    @Nullable Explanation explanation) {
-  /** Creates a plan all of whose moves may start now. */
-  public Plan(
-      int workerCount,
-      Map<TaskId, NodeId> placement,
-      List<NodeId> workersToRelease,
-      Duration flushInterval,
-      String reason,
-      @Nullable Explanation explanation) {
-    this(workerCount, placement, placement, workersToRelease, flushInterval, reason, explanation);
-  }
-}
+    @Nullable Explanation explanation) {}

@@ -2,9 +2,7 @@ package dev.ebb.planner;
 
 import java.util.List;
 
-/**
- * The constants that tune a decision. See journal/decisions/planner-packing.md for their effects.
- */
+/** The constants that tune a decision. See journal/decisions/one-forecast.md for their effects. */
 public final class Tuning {
   // Step 1: estimate.
 
@@ -18,7 +16,7 @@ public final class Tuning {
   public static final double TASK_HALF_LIFE_SECONDS = 5;
 
   /** The most by which the load of a worker that the model does not explain rises per second. */
-  public static final double MAX_RESIDUAL_RISE = 0.06;
+  public static final double MAX_RESIDUAL_RISE = 0.07;
 
   /** A busy worker with this much more load than its tasks explain shares its CPU. */
   public static final double MIN_FOREIGN_LOAD = 0.2;
@@ -42,24 +40,16 @@ public final class Tuning {
    * The headroom for noise, in multiples of the mean relative change of a load from one second to
    * the next. That is 0.1 on shared one-core VMs, whose slowest seconds take 1.5 times as long.
    */
-  public static final double NOISE_HEADROOM = 5;
-
-  /** Above this variation, machines also stall, and the headroom grows with its square. */
-  public static final double MAX_QUIET_VARIATION = 0.085;
+  public static final double NOISE_HEADROOM = 4;
 
   /** A worker whose load stays above this is as late as a saturated one. */
   public static final double MAX_LOAD = 0.92;
 
   /** Below this, a worker's fixed cost leaves so little room that further workers hardly help. */
-  public static final double MIN_TARGET_LOAD = 0.6;
+  public static final double MIN_TARGET_LOAD = 0.65;
 
   /** Above this, a garbage collection or a checkpoint makes outputs late on a quiet machine too. */
   public static final double MAX_TARGET_LOAD = 0.8;
-
-  /**
-   * At the target load, waits for the CPU could be this many times as long and still be in time.
-   */
-  public static final double WAIT_MARGIN = 1.4;
 
   /** A window that lowers the target load weighs as much as this many that raise it. */
   public static final double LATE_WINDOW_WEIGHT = 5;
@@ -78,16 +68,17 @@ public final class Tuning {
   /** A ramp has ended if one rise is followed by another that is this many times smaller. */
   public static final double RAMP_END_FACTOR = 4;
 
-  /**
-   * The factor by which a ramp to unprecedented rates may steepen before new workers could help.
-   */
-  public static final double RAMP_MARGIN = 4;
+  /** The factor by which a ramp may steepen before new workers could help, without saturation. */
+  public static final double RAMP_STEEPENING = 5;
 
-  /**
-   * A scale-out on a ramp also adds the workers that would be requested within this time. Each step
-   * moves tasks from most workers, and the next must not overtake it.
-   */
-  public static final double RAMP_STEP_SECONDS = 20;
+  /** Tasks are placed for the rate after this time, by which their moves have ended. */
+  public static final double MOVE_SECONDS = 5;
+
+  /** The time in which the workers that a backlog gets should clear it. */
+  public static final double CATCH_UP_SECONDS = 5;
+
+  /** The time from a worker's start until it has its tasks, before that has been measured. */
+  public static final double INITIAL_FILL_SECONDS = 10;
 
   /** An input has paused if its rate is below this fraction of its recent peak. */
   public static final double PAUSE_FRACTION = 0.1;
@@ -95,23 +86,11 @@ public final class Tuning {
   /** The time for which a paused input keeps its workers. */
   public static final double MAX_PAUSE_SECONDS = 60;
 
-  /** After a ramp, a scale-in keeps a reserve for another one, which halves in this time. */
-  public static final double RAMP_HALF_LIFE_SECONDS = 90;
-
   /** The largest factor between a measured rate and one that is extrapolated from it. */
   public static final double MAX_GROWTH = 2.5;
 
-  /** The further headroom on a ramp, where workers also copy state and compile. */
-  public static final double RAMP_HEADROOM = 0.05;
-
   /** The time from a worker's start until it carries a full share. */
   public static final double WARM_UP_SECONDS = 20;
-
-  /**
-   * The further time by which a ramp's workers are requested early. Their tasks arrive one by one,
-   * and must have left their sources before those are busy.
-   */
-  public static final double RAMP_LEAD_SECONDS = 10;
 
   /** The part of a period that must have repeated. */
   public static final double PATTERN_MIN_FRACTION = 0.1;
@@ -132,9 +111,6 @@ public final class Tuning {
    */
   public static final double OUTPUT_HEADROOM = 0.1;
 
-  /** A late window is as bad in a small cluster, so its risk is priced as in one of this size. */
-  public static final int MIN_PRICED_WORKERS = 8;
-
   /** The price, in workers, of a chain on a worker that a packing would not give it. */
   public static final double SURPLUS_HOST_PRICE = 0.2;
 
@@ -144,47 +120,23 @@ public final class Tuning {
   /** The most of a worker's tasks that one relief moves, since a stall looks like any overload. */
   public static final double MAX_RELIEF_FRACTION = 0.4;
 
-  /** A change is made once not making it has cost this fraction of its price. */
-  public static final double REGRET_FRACTION = 0.5;
-
   /**
-   * Fewer workers must suffice for more demand, so that noise does not undo a scale-in. That margin
-   * is this part of the headroom that the target load leaves.
+   * A count is chosen for less than the target load, so that noise does not change it. This is the
+   * part of the headroom for noise that it leaves.
    */
-  public static final double SCALE_IN_MARGIN = 0.25;
+  public static final double COUNT_HYSTERESIS = 0.2;
 
-  /** The most by which fast seconds of the machines lower the cost per record. More is a change. */
-  public static final double MAX_COST_DIP = 0.15;
+  /** A level load gets workers once its excess over the target, times its seconds, is this much. */
+  public static final double MAX_OVERLOAD_SUM = 0.3;
 
-  /** The further margin of a scale-in, times the fraction of the workers that it releases. */
-  public static final double STEP_MARGIN = 0.3;
+  /** Further workers are added only while 10% more lower an overload by 0.1 divided by this. */
+  public static final double OVERLOAD_PRICE = 10;
 
-  /**
-   * The most that one scale-in releases. Loading a task's state costs as much at a low rate as at a
-   * high one, so a step that the rate allows can still saturate the remaining workers.
-   */
-  public static final double MAX_STEP_FRACTION = 0.5;
-
-  /**
-   * The cores that a scale-in leaves free below {@link #MAX_TARGET_LOAD}, if the state exceeds the
-   * memory. They carry the start of a ramp, and the transfers to its first workers.
-   */
-  public static final double RESERVED_CORES = 1.8;
-
-  /** The most workers that this reserve keeps. The headroom of more is nearly as large. */
-  public static final int MAX_RESERVE_COUNT = 5;
-
-  /** Fewer workers must have sufficed for this long. */
-  public static final double SCALE_IN_SECONDS = 5;
-
-  /** In a small cluster, one worker fewer needs no margin once it has sufficed for this long. */
-  public static final double NARROW_SCALE_IN_SECONDS = 30;
+  /** A scale-in that saturates the rest returns to this many times their count, plus one. */
+  public static final double FALLBACK_FACTOR = 1.15;
 
   /** The time after which an undone scale-in may be repeated at the same demand. */
   public static final double SCALE_IN_RETRY_SECONDS = 300;
-
-  /** The half-life of the minimum count after an undone scale-in. */
-  public static final double MIN_COUNT_HALF_LIFE_SECONDS = 120;
 
   /** A move must repay its price within this time, since differences between machines pass. */
   public static final double PAYBACK_SECONDS = 30;
@@ -192,17 +144,14 @@ public final class Tuning {
   /** The price of the risk that a move's pause makes a window late, in worker-seconds. */
   public static final double MOVE_PRICE = 2;
 
-  /** The CPU time of a move to a worker without the standby, per hot byte, the network included. */
-  public static final double COPY_NANOS_PER_BYTE = 30;
+  /** The further price of a move to a worker without the standby, per hot byte. */
+  public static final double COPY_PRICE_PER_BYTE = 120e-9;
 
   /** A task with a larger cache also holds cold rows, which a move does not copy. */
   public static final long MAX_HOT_BYTES = 32 << 20;
 
-  /** The CPU time in which a worker compiles a further chain. */
-  public static final double COMPILATION_SECONDS = 2;
-
-  /** The price of a core-second that a move takes, which competes with records for the CPU. */
-  public static final double BURST_WEIGHT = 4;
+  /** The price of compiling a further chain on a worker that serves others. */
+  public static final double COLD_CHAIN_PRICE = 8;
 
   /** The further price of moving a task again. It falls to 0 in {@link #MOVE_COOLDOWN_SECONDS}. */
   public static final double REPEATED_MOVE_PRICE = 30;
@@ -226,18 +175,7 @@ public final class Tuning {
    * The part of a disk or of the indexes' memory that state may fill. The rest is for merges and
    * growth.
    */
-  public static final double TARGET_STORAGE_USE = 0.8;
-
-  // Step 4: schedule moves.
-
-  /** A task's extra load after a move, relative to its usual load. */
-  public static final double MOVE_OVERHEAD = 0.5;
-
-  /** The mean duration of that extra load. */
-  public static final double MOVE_SECONDS = 5;
-
-  /** The factor by which a worker's first tasks may be slower than compiled code. */
-  public static final double COLD_SLOWDOWN = 2.5;
+  public static final double TARGET_STORAGE_USE = 0.9;
 
   private Tuning() {}
 }

@@ -18,7 +18,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The worker count where the admitted rate does not show the work. */
 class MeasuredWorkTest {
@@ -90,21 +89,9 @@ class MeasuredWorkTest {
     assertThat(cluster.runSeconds(90).getLast().workerCount()).isOne();
   }
 
-  @Test
-  void measuresTheRateDespiteWrongTimestamps() {
-    assertMeasuresRateDespiteWrongTimestamps(1_680);
-  }
-
-  /** This rate gets fewer workers, of which one stays saturated. Correct timestamps fail too. */
-  @Test
-  @ExpectedToFail(
-      value = "the rate varies while a saturated worker admits batches every few seconds",
-      withExceptions = AssertionError.class)
-  void measuresTheRateWhileOneWorkerAdmitsLargeBatches() {
-    assertMeasuresRateDespiteWrongTimestamps(1_560);
-  }
-
-  private void assertMeasuresRateDespiteWrongTimestamps(double rate) {
+  @ParameterizedTest
+  @ValueSource(doubles = {1_560, 1_680})
+  void measuresTheRateDespiteWrongTimestamps(double rate) {
     var random = new Random(1);
     cluster.setLoad(0, rate, 1e-3);
     cluster

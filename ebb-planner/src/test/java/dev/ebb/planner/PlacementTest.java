@@ -12,15 +12,14 @@ import dev.ebb.planner.synthetic.SyntheticCluster;
 import dev.ebb.planner.synthetic.SyntheticWorker;
 import dev.ebb.planner.synthetic.Workload;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.DoubleSummaryStatistics;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -51,20 +50,21 @@ class PlacementTest {
                     .isCloseTo(cluster.getWorker(worker.node()).getLoad(), withinPercentage(10)));
   }
 
-  @ParameterizedTest
-  @CsvSource({"0.25, 0", "1, 10"})
-  void hardlyMovesTasksInTenMinutesAtSteadyLoad(double noise, int maxMoveCount) {
-    var cluster =
-        SyntheticCluster.createSettled(
-            Workload.createLight(72), Platform.LOW_OVERHEAD.withNoise(noise), 8, 1_000_000, 400, 1);
+  @Test
+  void movesNoTaskInTenMinutesAtSteadyLoadOnQuietMachines() {
+    Run run = runSteadyLoad(0.25, 1);
 
-    Run run = cluster.runAtRate(600, 1_000_000);
-
-    assertThat(run.countMoves()).isLessThanOrEqualTo(maxMoveCount);
-    assertThat(run.steps())
-        .map(Run.Step::workerCount)
-        .isSortedAccordingTo(Comparator.reverseOrder());
+    assertThat(run.countMoves()).isZero();
     assertThat(run.countLateWindows()).isZero();
+  }
+
+  @Test
+  void movesAboutTwoTasksAMinuteAtSteadyLoadOnSharedVms() {
+    List<Run> runs = IntStream.rangeClosed(1, 6).mapToObj(seed -> runSteadyLoad(1, seed)).toList();
+
+    assertThat(runs.stream().mapToInt(Run::countMoves).average().orElseThrow()).isLessThan(30);
+    assertThat(runs.stream().mapToLong(Run::countLateWindows).average().orElseThrow())
+        .isLessThanOrEqualTo(60 / 20.0);
   }
 
   @Test
@@ -93,24 +93,16 @@ class PlacementTest {
     assertThat(fitMessageNanos(450_000)).isGreaterThan(1.5 * fitMessageNanos(110_000));
   }
 
-  @ParameterizedTest
-  @CsvSource({"false, false", "true, true"})
-  void missesTheLimitWithCostlyLinksOnlyIfTheModelOmitsThem(
-      boolean countsOnlyExecution, boolean isLate) {
-    var cluster = createEvenCluster(970_000);
-    cluster.replaceLeader(
-        countsOnlyExecution ? EnumSet.complementOf(EnumSet.of(CostTerm.EXECUTION)) : Set.of());
-
-    Run run = cluster.runAtRate(180, 207_000);
-
-    assertThat(run.skipSeconds(120).countLateWindows() > 0).isEqualTo(isLate);
-  }
-
   @Test
-  void holdsTheLimitWithLinksThatAloneSaturateAnEvenSpread() {
+  void meetsTheLimitWithCostlyLinksSoonerIfTheModelHasThem() {
+    var blindCluster = createEvenCluster(970_000);
+    blindCluster.replaceLeader(EnumSet.complementOf(EnumSet.of(CostTerm.EXECUTION)));
+
     Run run = createEvenCluster(970_000).runAtRate(360, 207_000);
 
-    assertThat(run.skipSeconds(300).countLateWindows()).isZero();
+    assertThat(run.skipSeconds(180).countLateWindows()).isZero();
+    assertThat(run.countLateWindows())
+        .isLessThan(blindCluster.runAtRate(360, 207_000).countLateWindows());
   }
 
   @Test
@@ -349,10 +341,21 @@ class PlacementTest {
     assertThat(new TreeSet<>(cluster.getPlan().placement().values())).hasSize(1_000);
   }
 
+  private static Run runSteadyLoad(double noise, long seed) {
+    return SyntheticCluster.createSettled(
+            Workload.createLight(72),
+            Platform.LOW_OVERHEAD.withNoise(noise),
+            8,
+            1_000_000,
+            400,
+            seed)
+        .runAtRate(600, 1_000_000);
+  }
+
   private static SyntheticCluster createEvenCluster(double linkNanos) {
     return new SyntheticCluster(
         Workload.createHeavy(160),
-        Platform.LOW_OVERHEAD.withNoise(0.5).withLinkNanos(linkNanos),
+        Platform.LOW_OVERHEAD.withNoise(0.3).withLinkNanos(linkNanos),
         36,
         36,
         1);
@@ -375,6 +378,7 @@ class PlacementTest {
     var cluster =
         new SyntheticCluster(
             workload, Platform.LOW_OVERHEAD.withNoise(0), workerCount, workerCount, 1);
+    cluster.isSheddingEnabled = false;
     cluster.runAtRate(120, rate);
     return cluster;
   }

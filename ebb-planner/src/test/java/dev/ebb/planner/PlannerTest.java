@@ -21,7 +21,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The planner's contract in unusual contexts. */
 class PlannerTest {
@@ -134,9 +133,6 @@ class PlannerTest {
 
   /** Node 1 has started on a full disk, and its slot keeps that size after space has been freed. */
   @Test
-  @ExpectedToFail(
-      value = "The planner takes the tasks on that node for a shortage of the whole cluster",
-      withExceptions = AssertionError.class)
   void needsNoMoreWorkersForANodeThatStartedOnAFullDisk() {
     var workers =
         List.of(

@@ -15,7 +15,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** When the planner releases workers, and which. */
 class ScaleInTest {
@@ -30,24 +29,31 @@ class ScaleInTest {
 
   /** The best count is five, so 15% more is no further worker. */
   @Test
-  @ExpectedToFail(
-      value = "five workers are just at the target load",
-      withExceptions = AssertionError.class)
   void reachesTheBestCountOfASmallClusterInTime() {
     assertNearBestCount(45_000, SETTLING_SECONDS);
   }
 
+  /** One worker is over 15% of these clusters, so only their sum can keep that bound. */
   @Test
-  @ExpectedToFail(
-      value = "the sixth worker leaves after 142 s",
-      withExceptions = AssertionError.class)
-  void reachesTheBestCountOfASmallClusterWithinTwoMinutes() {
-    assertNearBestCount(45_000, 120);
-  }
+  void keepsAtMostOneWorkerMoreThanTheBestCountOfASmallCluster() {
+    int bestSum = 0;
+    int plannedSum = 0;
+    for (int rate = 30_000; rate <= 55_000; rate += 5_000) {
+      int bestCount = findBestCount(rate);
+      var cluster = createFixedCluster(2 * bestCount, rate);
+      cluster.policy = createPolicy(3, 36);
+      int plannedCount =
+          cluster
+              .runAtRate(200, rate)
+              .skipSeconds(SETTLING_SECONDS)
+              .summarizeWorkerCounts()
+              .getMax();
 
-  @Test
-  void reachesTheBestCountOfASmallClusterWithin150Seconds() {
-    assertNearBestCount(45_000, 150);
+      assertThat(plannedCount).isLessThanOrEqualTo(bestCount + 1);
+      bestSum += bestCount;
+      plannedSum += plannedCount;
+    }
+    assertThat(plannedSum).isLessThanOrEqualTo((int) (1.15 * bestSum));
   }
 
   /** The model cannot predict that the hosts steal time from five or fewer workers. */
@@ -68,40 +74,10 @@ class ScaleInTest {
             .filter(second -> steps.get(second).lateFraction() > 0.01)
             .toArray();
     assertThat(lateSeconds).isNotEmpty();
-    assertThat(lateSeconds[lateSeconds.length - 1] - lateSeconds[0]).isLessThan(8);
-    assertThat(steps).allMatch(step -> step.workerCount() <= 11);
-    assertThat(steps.getLast().workerCount()).isLessThan(11);
-  }
-
-  @Test
-  void scalesInAgainOnceTheWorkersHaveKeptUpWithMoreWork() {
-    assertScalesInAgainAfterRamp(50);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "the release begins only 81 s after the rate has fallen",
-      withExceptions = AssertionError.class)
-  void scalesInAgainAfterASlowerRamp() {
-    assertScalesInAgainAfterRamp(100);
-  }
-
-  private static void assertScalesInAgainAfterRamp(int rampSeconds) {
-    var cluster = createFixedCluster(11, 25_000);
-    cluster.policy = createPolicy(3, 11);
-    for (int second = 0; second < 60; second++) {
-      long busyCount = cluster.getPlacement().values().stream().distinct().count();
-      cluster.workers.values().forEach(worker -> worker.foreignLoad = busyCount <= 5 ? 0.5 : 0);
-      cluster.runAtRate(1, 25_000);
-    }
-    int restoredCount = cluster.getPlan().workerCount();
-    cluster.workers.values().forEach(worker -> worker.foreignLoad = 0);
-
-    cluster.runProfile(
-        120, second -> 25_000 + 30_000.0 * Math.min(second, rampSeconds) / rampSeconds);
-
-    assertThat(restoredCount).isGreaterThan(5);
-    assertThat(cluster.runAtRate(90, 25_000).getFinalWorkerCount()).isLessThan(restoredCount);
+    // The surplus has gone at once, so the recovery needs new workers.
+    assertThat(lateSeconds[lateSeconds.length - 1] - lateSeconds[0])
+        .isLessThan(SyntheticCluster.PROVISIONING_SECONDS + 20);
+    assertThat(steps.getLast().workerCount()).isEqualTo(6);
   }
 
   @Test
@@ -123,23 +99,22 @@ class ScaleInTest {
   }
 
   @Test
-  void releasesWorkersOneByOneAfterAnUndoneScaleIn() {
+  void takesDrainingWorkersBackAndLaterReleasesThemAgain() {
     var cluster = createFixedCluster(20, 25_000);
     cluster.policy = createPolicy(3, 20);
     runUntilScaleIn(cluster, 25_000);
+    int reducedCount = cluster.getPlan().workerCount();
+
     cluster.workers.values().forEach(worker -> worker.foreignLoad = 1);
     cluster.runAtRate(4, 25_000);
     cluster.workers.values().forEach(worker -> worker.foreignLoad = 0);
-    assertThat(cluster.getPlan().workerCount()).isEqualTo(20);
-    cluster.runAtRate(120, 25_000);
 
-    assertThat(cluster.getPlan().workerCount()).isLessThan(16);
-    for (int second = 0; second < 400; second++) {
-      int workerCount = cluster.getPlan().workerCount();
-      cluster.runAtRate(1, 25_000);
-      assertThat(cluster.getPlan().workerCount()).isGreaterThanOrEqualTo(workerCount - 2);
-    }
-    assertThat(cluster.getPlan().workerCount()).isLessThanOrEqualTo(5);
+    assertThat(cluster.getPlan().workerCount()).isGreaterThan(reducedCount);
+    assertThat(cluster.workers.lastKey()).isLessThan(new NodeId(20));
+    assertThat(cluster.runAtRate(120, 25_000).getFinalWorkerCount())
+        .isBetween(reducedCount + 1, reducedCount + 2);
+    assertThat(cluster.runAtRate(400, 25_000).getFinalWorkerCount())
+        .isLessThanOrEqualTo(reducedCount);
   }
 
   @Test
@@ -152,17 +127,17 @@ class ScaleInTest {
   }
 
   @Test
-  void releasesAtMostHalfOfTheWorkersAtATime() {
+  void releasesAllOfASurplusInOneStepAndMovesEachTaskOnce() {
     var cluster = createFixedCluster(36, 2_000);
     cluster.policy = createPolicy(3, 36);
 
-    for (int second = 0; second < 90; second++) {
-      int workerCount = cluster.getPlan().workerCount();
-      cluster.runAtRate(1, 2_000);
-      assertThat(cluster.getPlan().workerCount()).isGreaterThanOrEqualTo(workerCount / 2);
-    }
+    runUntilScaleIn(cluster, 2_000);
 
     assertThat(cluster.getPlan().workerCount()).isEqualTo(3);
+    Run run = cluster.runAtRate(90, 2_000);
+    assertThat(run.getFinalWorkerCount()).isEqualTo(3);
+    assertThat(run.listMoves()).map(Run.Move::task).doesNotHaveDuplicates();
+    assertThat(run.countLateWindows()).isZero();
   }
 
   @Test
@@ -203,14 +178,16 @@ class ScaleInTest {
     }
   }
 
+  private static int findBestCount(int rate) {
+    return IntStream.range(3, 20)
+        .filter(
+            count -> createFixedCluster(count, rate).runAtRate(120, rate).countLateWindows() == 0)
+        .findFirst()
+        .orElseThrow();
+  }
+
   private static void assertNearBestCount(int rate, int settlingSeconds) {
-    int bestCount =
-        IntStream.range(3, 20)
-            .filter(
-                count ->
-                    createFixedCluster(count, rate).runAtRate(120, rate).countLateWindows() == 0)
-            .findFirst()
-            .orElseThrow();
+    int bestCount = findBestCount(rate);
     var cluster = createFixedCluster(2 * bestCount, rate);
     cluster.policy = createPolicy(3, 36);
 
@@ -226,6 +203,7 @@ class ScaleInTest {
     var cluster =
         new SyntheticCluster(
             WORKLOAD, Platform.LOW_OVERHEAD.withNoise(0.5), workerCount, workerCount, 1);
+    cluster.isSheddingEnabled = false;
     cluster.runAtRate(40, rate / 3);
     cluster.runAtRate(120, rate);
     return cluster;

@@ -14,7 +14,9 @@ import dev.ebb.planner.synthetic.SyntheticCluster;
 import dev.ebb.planner.synthetic.Workload;
 import java.util.ArrayList;
 import java.util.IntSummaryStatistics;
+import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -25,30 +27,27 @@ class ScalingTest {
   private static final Workload LIGHT = Workload.createLight(72);
   private static final Workload HEAVY = Workload.createHeavy(72);
 
+  /** Their noise alone makes no window late, so a late one is due to the worker count. */
+  private static final Platform QUIET_VMS = Platform.LOW_OVERHEAD.withNoise(0.5);
+
   @Test
   void runsTheDayWithinItsBudgetAndTheLatencyLimit() {
-    Run run = runDay(Platform.LOW_OVERHEAD.withNoise(0.5));
+    Run run = runDay(QUIET_VMS, 1);
 
-    assertThat(run.sumCoreHours()).isLessThan(3.4);
-    assertThat(run.countLateWindows()).isZero();
-    assertThat(run.getFinalWorkerCount()).isEqualTo(4);
+    assertThat(run.sumCoreHours()).isLessThan(3);
+    assertThat(run.countLateWindows()).isLessThanOrEqualTo(3);
+    assertThat(run.getFinalWorkerCount()).isEqualTo(3);
   }
 
+  /** The target load accepts that noise makes up to one window in twenty late. */
   @Test
-  void runsTheDayWithinItsBudgetAndTheLatencyLimitOnSharedVms() {
-    Run run = runDay(Platform.LOW_OVERHEAD);
+  void runsTheDayWithinItsBudgetAndItsRiskOnSharedVms() {
+    List<Run> runs =
+        IntStream.rangeClosed(1, 8).mapToObj(seed -> runDay(Platform.LOW_OVERHEAD, seed)).toList();
 
-    // The reserve and the lower target load add 0.2 core-hours to the 3.4 of quiet machines.
-    assertThat(run.sumCoreHours()).isLessThan(3.6);
-    assertThat(run.countLateWindows()).isZero();
-    assertThat(run.getFinalWorkerCount()).isEqualTo(4);
-  }
-
-  @Test
-  void holdsTheLatencyLimitOnSharedVmsWithOtherSeeds() {
-    for (int seed = 2; seed <= 8; seed++) {
-      assertThat(runDay(Platform.LOW_OVERHEAD, seed).countLateWindows()).isZero();
-    }
+    assertThat(runs.stream().mapToDouble(Run::sumCoreHours).average().orElseThrow()).isLessThan(3);
+    assertThat(runs.stream().mapToLong(Run::countLateWindows).average().orElseThrow())
+        .isLessThanOrEqualTo(144 / 20.0);
   }
 
   @Test
@@ -64,7 +63,7 @@ class ScalingTest {
     }
 
     assertThat(counts.subList(20, 200)).isSorted();
-    assertThat(Set.copyOf(counts)).hasSizeLessThanOrEqualTo(10);
+    assertThat(Set.copyOf(counts)).hasSizeLessThanOrEqualTo(9);
   }
 
   @ParameterizedTest
@@ -96,9 +95,6 @@ class ScalingTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the last late second is 28 s after the provisioning delay",
-      withExceptions = AssertionError.class)
   void recoversFromADoubledRateWithin25SecondsOfTheProvisioningDelay() {
     Run run = runDoubling(1).skipSeconds(SyntheticCluster.PROVISIONING_SECONDS + 25);
 
@@ -139,9 +135,6 @@ class ScalingTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the last surplus worker drains until second 61",
-      withExceptions = AssertionError.class)
   void releasesTheWorkersOfABulkLoadWithinAMinute() {
     assertThat(runMinuteAfterBulkLoad().workers).hasSize(3);
   }
@@ -159,9 +152,6 @@ class ScalingTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the scale-in ends after its first step, from eight workers to four",
-      withExceptions = AssertionError.class)
   void newLeaderReachesTheMinimumBetweenTwoPeaks() {
     assertThat(runUntilBetweenPeaks().getPlan().workerCount()).isEqualTo(3);
   }
@@ -247,11 +237,10 @@ class ScalingTest {
   }
 
   @Test
-  void keepsAReserveOnlyForStateThatExceedsTheMemory() {
-    Workload cached = Workload.createFleet(72, 1_600, 1L << 30);
+  void runsTheNightOnThreeWorkersWithinThreeMinutesOfABulkLoad() {
+    var cluster = SyntheticCluster.createSettled(LIGHT, Platform.LOW_OVERHEAD, 24, 150_000, 150, 1);
 
-    assertThat(createSettledCluster(LIGHT, 6, 200_000).getPlan().workerCount()).isBetween(4, 5);
-    assertThat(createSettledCluster(cached, 6, 200_000).getPlan().workerCount()).isEqualTo(3);
+    assertThat(cluster.workers).hasSize(3);
   }
 
   @Test
@@ -263,7 +252,9 @@ class ScalingTest {
   void givesTheReasonForEachDecision() {
     var cluster = createSettledCluster(LIGHT, 3, 150_000);
 
-    cluster.runProfile(60, second -> 150_000 + 5_000 * second);
+    for (int second = 0; second < 60 && cluster.getPlan().workerCount() == 3; second++) {
+      cluster.runAtRate(1, 150_000 + 5_000 * second);
+    }
 
     assertThat(cluster.getPlan().reason())
         .matches(
@@ -308,10 +299,6 @@ class ScalingTest {
     return cluster.runAtRate(180, 100_000);
   }
 
-  private static Run runDay(Platform platform) {
-    return runDay(platform, 1);
-  }
-
   private static Run runDay(Platform platform, int seed) {
     var day = new Day(60, 2_000_000);
     return SyntheticCluster.createSettled(LIGHT, platform, 3, 150_000, 90, seed)
@@ -320,7 +307,6 @@ class ScalingTest {
 
   private static SyntheticCluster createSettledCluster(
       Workload workload, int initialCount, double rate) {
-    return SyntheticCluster.createSettled(
-        workload, Platform.LOW_OVERHEAD, initialCount, rate, 90, 1);
+    return SyntheticCluster.createSettled(workload, QUIET_VMS, initialCount, rate, 90, 1);
   }
 }

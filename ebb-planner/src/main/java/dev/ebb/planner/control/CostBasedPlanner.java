@@ -1,6 +1,7 @@
 package dev.ebb.planner.control;
 
 import dev.ebb.cluster.NodeId;
+import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.control.WorkerReport;
 import dev.ebb.cluster.metadata.Deployment;
 import dev.ebb.planner.CapacityEstimate;
@@ -19,19 +20,20 @@ import dev.ebb.planner.estimate.Observation;
 import dev.ebb.planner.forecast.BurstForecaster;
 import dev.ebb.planner.forecast.Forecast;
 import dev.ebb.planner.forecast.Forecaster;
+import dev.ebb.planner.forecast.LeadTime;
 import dev.ebb.planner.model.Placement;
 import dev.ebb.planner.optimize.Optimizer;
-import dev.ebb.planner.schedule.MoveScheduler;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Ebb's planner, in four steps: estimate, forecast, optimize, schedule moves. The same sequence of
- * calls gives the same plans.
+ * Ebb's planner, in three steps: estimate, forecast, optimize. The same sequence of calls gives the
+ * same plans.
  */
 public final class CostBasedPlanner implements Planner {
   private final Deployment deployment;
@@ -39,9 +41,11 @@ public final class CostBasedPlanner implements Planner {
   private final List<Observation> observations = new ArrayList<>();
   private final Forecaster forecaster = new Forecaster();
   private final BurstForecaster burstForecaster = new BurstForecaster();
+  private final LeadTime leadTime = new LeadTime();
   private final Optimizer optimizer = new Optimizer();
   private final FlushInterval interval = new FlushInterval();
   private final Explainer explainer = new Explainer();
+  private final DecisionLog decisionLog = new DecisionLog();
   private @Nullable Estimator estimator;
   private @Nullable Placement intendedPlacement;
   private long lastRoundNanos;
@@ -73,7 +77,7 @@ public final class CostBasedPlanner implements Planner {
     Duration flushInterval =
         interval.computeInterval(
             deployment.layout(), policy.latencyLimit(), snapshot.workers().size());
-    double leadSeconds = Numerics.toSeconds(policy.provisioningDelay()) + Tuning.WARM_UP_SECONDS;
+    double leadSeconds = leadTime.computeSeconds(policy.provisioningDelay());
     double elapsedSeconds = startRound(nowNanos);
 
     if (elapsedSeconds > 0) {
@@ -121,13 +125,6 @@ public final class CostBasedPlanner implements Planner {
         demand != null
             && !hasHotTask
             && (demand.backlogRecords() > 0 || Math.round(busySeconds) >= Tuning.TRANSIENT_SECONDS);
-    if (forecast.trend() == Forecast.Trend.RISING) {
-      // Workers on a ramp also copy state and compile, and are always just short of a scale-out.
-      double rampLoad =
-          Math.max(
-              Tuning.MIN_TARGET_LOAD, present.getModel().getTargetLoad() - Tuning.RAMP_HEADROOM);
-      present = present.copyWithModel(present.getModel().withTargetLoad(rampLoad));
-    }
     int minCount = Math.max(policy.minWorkers(), countPermanentWorkers(snapshot));
     Optimizer.Solution solution =
         optimizer.solveProblem(
@@ -146,22 +143,28 @@ public final class CostBasedPlanner implements Planner {
                 isInformed ? elapsedSeconds : 0));
     intendedPlacement = isInformed ? solution.placement() : null;
 
-    return new Plan(
-        solution.workerCount(),
-        MoveScheduler.scheduleMoves(estimate, snapshot, solution.placement()),
-        MoveScheduler.listOwners(solution.placement()),
-        snapshot.listActiveWorkers().stream()
-            .map(WorkerSlot::node)
-            .filter(node -> solution.placement().findBin(node) == null)
-            .toList(),
-        flushInterval,
-        explainer.describeCount(solution, estimate, forecast, policy, isInformed),
-        Explainer.createExplanation(
-            estimate,
-            forecast,
-            forecaster.getPatternPeriodSeconds(),
-            solution.placement(),
-            isInformed));
+    Map<TaskId, NodeId> intendedOwners = solution.placement().listOwners();
+    leadTime.addRound(snapshot, intendedOwners, isInformed ? elapsedSeconds : 0);
+    var plan =
+        new Plan(
+            solution.workerCount(),
+            intendedOwners,
+            snapshot.listActiveWorkers().stream()
+                .map(WorkerSlot::node)
+                .filter(node -> solution.placement().findBin(node) == null)
+                .toList(),
+            flushInterval,
+            explainer.describeCount(solution, estimate, forecast, policy, isInformed),
+            Explainer.createExplanation(
+                estimate,
+                forecast,
+                forecaster.getPatternPeriodSeconds(),
+                solution.placement(),
+                isInformed));
+    if (isInformed) {
+      decisionLog.addPlan(plan, forecast, leadSeconds, estimator.computeNoiseLimit());
+    }
+    return plan;
   }
 
   @Override

@@ -59,7 +59,7 @@ final class Explainer {
             describeExtraWork(solution.placement()),
             formatWorkers(requiredCount),
             toPercent(solution.placement().getModel().getTargetLoad()));
-    int storageCount = countStorageWorkers(solution.placement());
+    int storageCount = solution.placement().countStorageWorkers();
     boolean isBoundByStorage = storageCount >= requiredCount && storageCount > 1;
     if (isBoundByStorage) {
       need =
@@ -136,12 +136,8 @@ final class Explainer {
               .formatted(toPercent(estimate.computeMedianLoad()), newCount);
       case AWAIT_BURST -> "a burst of work is due again; scaling out to " + newCount;
       case SCALE_IN -> describeLoads("scaling in to " + newCount, scaling, estimate, forecast);
-      default -> {
-        String action = "scaling out to " + newCount;
-        yield isCausedByStorage(scaling.before(), estimate)
-            ? describeStorageUse(action, scaling, estimate)
-            : describeLoads(action, scaling, estimate, forecast);
-      }
+      case SCALE_OUT -> describeLoads("scaling out to " + newCount, scaling, estimate, forecast);
+      case ADD_STORAGE -> describeStorageUse("scaling out to " + newCount, scaling, estimate);
     };
   }
 
@@ -154,12 +150,6 @@ final class Explainer {
             .orElseThrow();
     return "replacing %s, whose load is %d%%, with a faster worker"
         .formatted(slowest.getMachine().node(), toPercent(before.predictLoad(slowest)));
-  }
-
-  /** Returns whether some worker's state is over its target, while the CPUs would suffice. */
-  private static boolean isCausedByStorage(Placement before, Estimate estimate) {
-    return findFullest(estimate.placement()).getStorageUse() > Tuning.TARGET_STORAGE_USE
-        && before.predictMeanLoad() < before.getModel().getTargetLoad();
   }
 
   private static String describeStorageUse(String action, Candidate scaling, Estimate estimate) {
@@ -279,14 +269,9 @@ final class Explainer {
             .mapToDouble(task -> Math.min(1, placement.getModel().computeWork(task) / workerRoom))
             .sum();
     return Math.clamp(
-        Math.max((long) Math.ceil(workerCount), countStorageWorkers(placement)),
+        Math.max((long) Math.ceil(workerCount), placement.countStorageWorkers()),
         1,
         placement.getTasks().size());
-  }
-
-  private static int countStorageWorkers(Placement placement) {
-    double totalUse = placement.getBins().stream().mapToDouble(Bin::getStorageUse).sum();
-    return (int) Math.ceil(totalUse / Tuning.TARGET_STORAGE_USE);
   }
 
   private static int countMinBins(Placement placement) {

@@ -18,21 +18,8 @@ import org.jspecify.annotations.Nullable;
  */
 public record Estimate(
     Placement placement, Map<NodeId, Measurement> measurements, @Nullable Demand demand) {
-  /**
-   * One report, in the terms of the cost model.
-   *
-   * @param slowdown the factor by which the execution has exceeded that of warm code
-   */
-  public record Measurement(
-      double load, double compilerLoad, boolean isSaturated, double slowdown, Usage usage) {}
-
-  /**
-   * Returns whether {@code node} has reported no tasks. During a warm-up, its reports are empty.
-   */
-  public boolean isWarmingUp(NodeId node) {
-    Measurement measurement = measurements.get(node);
-    return measurement == null ? !measurements.isEmpty() : measurement.usage().taskCount() == 0;
-  }
+  /** One report, in the terms of the cost model. */
+  public record Measurement(double load, double compilerLoad, boolean isSaturated, Usage usage) {}
 
   /** Returns whether most workers compile so much that the measured costs will still fall. */
   public boolean isCompiling() {

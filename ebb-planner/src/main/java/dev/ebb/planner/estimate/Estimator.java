@@ -128,6 +128,11 @@ public final class Estimator {
         estimate.demand());
   }
 
+  /** Returns the highest target load that the variation of the loads allows. */
+  public double computeNoiseLimit() {
+    return noiseEstimator.computeMaxLoad();
+  }
+
   private void updateMachines(List<Observation> observations, double elapsedSeconds) {
     noiseEstimator.advanceTime(elapsedSeconds);
     for (Observation observation : observations) {
@@ -243,18 +248,17 @@ public final class Estimator {
     double executionNanos =
         observation.report().tasks().stream().mapToDouble(observation::getCpuNanos).sum()
             / observation.getSeconds();
-    Usage predicted = placement.predictUsage(bin, shares);
     Usage usage =
-        predicted.withExecutionNanos(
-            executionNanos / speedEstimator.getLatestSlowdown(observation.node()));
+        placement
+            .predictUsage(bin, shares)
+            .withExecutionNanos(
+                executionNanos / speedEstimator.getLatestSlowdown(observation.node()));
     measurements.put(
         observation.node(),
         new Estimate.Measurement(
             observation.getLoad(),
             observation.getCompilerLoad(),
             observation.isSaturated(),
-            Numerics.divideOrZero(
-                executionNanos * machine.getCoreSpeed(), predicted.executionNanos()),
             usage));
     // The model cannot explain the backlog that a worker clears while nothing arrives.
     if (observation.isSaturated() && model.getRate() == 0) {

@@ -18,9 +18,10 @@ final class NoiseEstimator {
     if (meanLoad > Tuning.MAX_LOAD) {
       return;
     }
+    double lowerLoad = Math.min(previous.getLoad(), latest.getLoad());
     variation.addSample(
         Numerics.divideOrZero(Math.abs(latest.getLoad() - previous.getLoad()), meanLoad),
-        StrictMath.pow(Math.min(1, meanLoad / Tuning.MIN_TARGET_LOAD), 4) * latest.weight());
+        StrictMath.pow(Math.min(1, lowerLoad / Tuning.MIN_TARGET_LOAD), 4) * latest.weight());
   }
 
   void advanceTime(double elapsedSeconds) {
@@ -29,9 +30,8 @@ final class NoiseEstimator {
 
   /** Returns the highest mean load that does not saturate a worker in its slow seconds. */
   double computeMaxLoad() {
-    double meanVariation = variation.computeMean(INITIAL_VARIATION);
-    double tailFactor = Math.max(1, meanVariation / Tuning.MAX_QUIET_VARIATION);
     return Math.max(
-        Tuning.MIN_TARGET_LOAD, 1 / (1 + Tuning.NOISE_HEADROOM * tailFactor * meanVariation));
+        Tuning.MIN_TARGET_LOAD,
+        1 / (1 + Tuning.NOISE_HEADROOM * variation.computeMean(INITIAL_VARIATION)));
   }
 }

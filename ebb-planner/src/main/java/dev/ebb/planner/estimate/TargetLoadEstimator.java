@@ -60,11 +60,7 @@ final class TargetLoadEstimator {
         && highestLoad < targetLoad + Tuning.LOAD_TOLERANCE) {
       samples.add(
           new Sample(
-              computeMaxLoad(
-                  cpuWaitsMs,
-                  loads,
-                  (double) flushInterval.toMillis(),
-                  slackMs / Tuning.WAIT_MARGIN),
+              computeMaxLoad(cpuWaitsMs, loads, (double) flushInterval.toMillis(), slackMs),
               trace.weight()));
     }
   }

@@ -25,6 +25,9 @@ public final class LoadModel {
   /** For each chain, the execution per second that does not depend on {@link #rate}. */
   private final double[] extraNanos;
 
+  /** The factor by which the demand may rise before further workers could help. */
+  private final double surgeFactor;
+
   private final double flushRate;
   private final double[] chainWork;
 
@@ -34,7 +37,7 @@ public final class LoadModel {
       Duration flushInterval,
       double targetLoad,
       double rate) {
-    this(costs, chains, flushInterval, targetLoad, rate, new double[chains.size()]);
+    this(costs, chains, flushInterval, targetLoad, rate, new double[chains.size()], 1);
   }
 
   private LoadModel(
@@ -43,7 +46,9 @@ public final class LoadModel {
       Duration flushInterval,
       double targetLoad,
       double rate,
-      double[] extraNanos) {
+      double[] extraNanos,
+      double surgeFactor) {
+    this.surgeFactor = surgeFactor;
     this.costs = costs;
     this.chains = chains;
     this.flushInterval = flushInterval;
@@ -61,18 +66,21 @@ public final class LoadModel {
   }
 
   public LoadModel withRate(double newRate) {
-    return new LoadModel(costs, chains, flushInterval, targetLoad, newRate, extraNanos);
+    return new LoadModel(
+        costs, chains, flushInterval, targetLoad, newRate, extraNanos, surgeFactor);
   }
 
   /** Returns a model in which each chain also executes for {@code newExtraNanos} per second. */
   public LoadModel withExtraNanos(double[] newExtraNanos) {
-    return new LoadModel(costs, chains, flushInterval, targetLoad, rate, newExtraNanos);
+    return new LoadModel(
+        costs, chains, flushInterval, targetLoad, rate, newExtraNanos, surgeFactor);
   }
 
   /** Returns a model with {@code factor} times the rate and the extra execution. */
   public LoadModel scaleDemand(double factor) {
     double[] scaledNanos = Arrays.stream(extraNanos).map(nanos -> factor * nanos).toArray();
-    return new LoadModel(costs, chains, flushInterval, targetLoad, factor * rate, scaledNanos);
+    return new LoadModel(
+        costs, chains, flushInterval, targetLoad, factor * rate, scaledNanos, surgeFactor);
   }
 
   /** Returns the model of one record per second, without extra execution. */
@@ -81,7 +89,18 @@ public final class LoadModel {
   }
 
   public LoadModel withTargetLoad(double newTargetLoad) {
-    return new LoadModel(costs, chains, flushInterval, newTargetLoad, rate, extraNanos);
+    return new LoadModel(
+        costs, chains, flushInterval, newTargetLoad, rate, extraNanos, surgeFactor);
+  }
+
+  /** Returns the model of {@code newRate}, which may surge to {@code peakRate}. */
+  public LoadModel withRates(double newRate, double peakRate) {
+    double factor = Math.max(1, Numerics.divideOrZero(peakRate, newRate));
+    return new LoadModel(costs, chains, flushInterval, targetLoad, newRate, extraNanos, factor);
+  }
+
+  double getSurgeFactor() {
+    return surgeFactor;
   }
 
   public CostModel getCosts() {
@@ -161,9 +180,11 @@ public final class LoadModel {
 
   /** Returns the cores of speed 1 that {@code task} takes, if all its handoffs are remote. */
   public double computeWork(TaskProfile task) {
-    return computeRecordWork(task)
-        + costs.taskNanos() / Numerics.NANOS_PER_SECOND
-        + NEGLIGIBLE_WORK;
+    return computeRecordWork(task) + computeIdleTaskWork();
+  }
+
+  double computeIdleTaskWork() {
+    return costs.taskNanos() / Numerics.NANOS_PER_SECOND + NEGLIGIBLE_WORK;
   }
 
   /** Returns the part of {@link #computeWork} that is proportional to the demand. */

@@ -2,6 +2,7 @@ package dev.ebb.planner.model;
 
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.Relays;
+import dev.ebb.cluster.TaskId;
 import dev.ebb.planner.Numerics;
 import dev.ebb.planner.Tuning;
 import dev.ebb.planner.Usage;
@@ -11,6 +12,9 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -27,12 +31,14 @@ public final class Placement {
   private final int[] hostCounts;
 
   private final BitSet usedChains = new BitSet();
+  private final double totalHeadroom;
 
   private Placement(LoadModel model, List<TaskProfile> tasks) {
     this.model = model;
     this.tasks = tasks;
     binsByTask = new Bin[tasks.size()];
     hostCounts = new int[model.getChains().size()];
+    totalHeadroom = tasks.stream().mapToDouble(model::computeHeadroom).sum();
     for (TaskProfile task : tasks) {
       if (model.getChains().get(task.getChain()).relativeRate() > 0
           || task.footprint().liveBytes() > 0) {
@@ -191,9 +197,12 @@ public final class Placement {
         + machine.residualLoad();
   }
 
-  /** Returns the load of {@code bin} plus its headroom, which is what the target load limits. */
+  /**
+   * Returns the load that the target limits. It is higher than that of {@code bin} if more outputs
+   * pass the bin than the others, and lower if fewer do, so the headroom costs no workers.
+   */
   public double predictPlanningLoad(Bin bin) {
-    return predictLoad(bin) + bin.getHeadroom();
+    return predictLoad(bin) + bin.getHeadroom() - totalHeadroom / bins.size();
   }
 
   /** Returns the mean load, weighted by the workers' speeds. */
@@ -206,14 +215,43 @@ public final class Placement {
    * Returns the mean load if {@code binCount} bins like these shared all tasks, assigned or not.
    */
   public double predictMeanLoad(int binCount) {
-    double fixedLoad =
-        bins.stream()
-            .filter(bin -> !bin.isEmpty())
-            .mapToDouble(bin -> predictLoad(bin) - bin.getWork() / bin.getMachine().speed())
-            .average()
-            .orElse(0);
-    return fixedLoad
+    return predictFixedLoad()
         + tasks.stream().mapToDouble(model::computeWork).sum() / estimateSpeed(binCount);
+  }
+
+  /** Returns the worker of each task that has one. All bins must be real workers. */
+  public SortedMap<TaskId, NodeId> listOwners() {
+    var owners = new TreeMap<TaskId, NodeId>();
+    for (Bin bin : bins) {
+      NodeId node = Objects.requireNonNull(bin.getMachine().node());
+      bin.listTasks().forEach(task -> owners.put(task.id(), node));
+    }
+    return owners;
+  }
+
+  /** Returns the load that {@code bin} would add if the rate surged. */
+  public double predictSurgeLoad(Bin bin) {
+    double recordWork = bin.getWork() - bin.countTasks() * model.computeIdleTaskWork();
+    return (model.getSurgeFactor() - 1) * recordWork / bin.getMachine().speed();
+  }
+
+  /** Returns the workers like these whose disks and memories hold the state, with room to move. */
+  public int countStorageWorkers() {
+    Machine typical = createTypicalMachine();
+    double totalUse =
+        typical.computeStorageUse(
+            tasks.stream().mapToLong(task -> task.footprint().liveBytes()).sum(),
+            tasks.stream().mapToLong(task -> task.footprint().indexBytes()).sum());
+    return (int) Math.ceil(totalUse / (Tuning.TARGET_STORAGE_USE - Tuning.LOAD_TOLERANCE));
+  }
+
+  /** Returns the mean load that a worker with tasks has whatever their work. */
+  private double predictFixedLoad() {
+    return bins.stream()
+        .filter(bin -> !bin.isEmpty())
+        .mapToDouble(bin -> predictLoad(bin) - bin.getWork() / bin.getMachine().speed())
+        .average()
+        .orElse(0);
   }
 
   public double predictPeakLoad() {

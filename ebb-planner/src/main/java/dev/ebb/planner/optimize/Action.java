@@ -7,6 +7,8 @@ public enum Action {
   UNDO_SCALE_IN,
   /** Adds workers for a burst that is expected to recur. */
   AWAIT_BURST,
+  /** Adds workers for their disks or memories. */
+  ADD_STORAGE,
   /** Adds a worker, so that a later scale-in releases a slow one. */
   SWAP
 }

@@ -77,7 +77,7 @@ final class Balancer {
         .sorted(Comparator.comparingDouble(Move::gain).reversed())
         // Each move changes what the next ones gain.
         .flatMap(move -> findGainfulMove(move.task()).stream())
-        .limit((long) Math.ceil(maxFraction * source.countTasks()))
+        .limit(Math.max(1, (long) (maxFraction * source.countTasks())))
         .forEachOrdered(this::applyMove);
   }
 
@@ -203,7 +203,7 @@ final class Balancer {
       return price + Tuning.REPEATED_MOVE_PRICE;
     }
     double hostPrice =
-        MovePrices.COLD_CHAIN_PRICE + (placement.countSpareHosts() > 0 ? 0 : SURPLUS_HOST_PRICE);
+        Tuning.COLD_CHAIN_PRICE + (placement.countSpareHosts() > 0 ? 0 : SURPLUS_HOST_PRICE);
     // The further tasks of a released worker that fit into the target share that price.
     double room = placement.getModel().getTargetLoad() - placement.predictPlanningLoad(target);
     double load = placement.getModel().computeWork(task) / target.getMachine().speed();

@@ -130,10 +130,11 @@ public final class Candidates {
       Placement next = best;
       for (int change : List.of(step, -step)) {
         int count = Math.clamp((long) best.countBins() + change, minCount, maxCount);
-        if (count < Objective.computeCost(next) && triedCounts.add(count)) {
+        if (StrictMath.log(count) < Objective.computeCost(next) && triedCounts.add(count)) {
           Placement packed = toPlacement.apply(count);
           // Under overload, the gain of removing a worker is an error of the model.
-          boolean isAllowed = count > initial.countBins() || !Objective.isOverloaded(packed);
+          boolean isAllowed =
+              count > initial.countBins() || Objective.computeExcessLoad(packed) <= 0;
           if (isAllowed && Objective.computeCost(packed) < Objective.computeCost(next)) {
             next = packed;
           }

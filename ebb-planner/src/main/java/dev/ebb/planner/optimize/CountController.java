@@ -2,36 +2,43 @@ package dev.ebb.planner.optimize;
 
 import dev.ebb.planner.Numerics;
 import dev.ebb.planner.Tuning;
-import dev.ebb.planner.WorkerSlot;
-import dev.ebb.planner.forecast.BurstForecaster;
 import dev.ebb.planner.forecast.Forecast;
 import dev.ebb.planner.model.Placement;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.Optional;
 
-/** Decides when the worker count changes, and to what. */
+/**
+ * Decides when the worker count changes. Every change goes in one step to the fewest workers that
+ * hold the forecast at the target load. See journal/decisions/one-forecast.md.
+ */
 final class CountController {
-  private final RegretLedger ledger = new RegretLedger();
-  private final ScaleInGuard scaleInGuard = new ScaleInGuard();
+  /** The work of the kept rate in each round since the latest scale-out, the oldest first. */
+  private final List<Double> recentWork = new ArrayList<>();
 
-  /** The time for which fewer workers would have sufficed. */
-  private double surplusSeconds;
+  /** Whether the present ramp has added workers, which it will then soon need. */
+  private boolean hasGrownOnRamp;
 
-  /** The same for one worker fewer without a margin, less the time for which it would not. */
-  private double narrowSurplusSeconds;
+  /** The load above the target, summed over the seconds for which it has lasted. */
+  private double overloadSum;
+
+  private double slowWorkerSeconds;
+  private double repackSeconds;
+
+  private final ScaleInGuard guard = new ScaleInGuard();
 
   /**
    * Returns the change of {@code workerCount} that is due in this round, if any.
    *
-   * @param located the active workers, with the tasks that they have
-   * @param intended the same workers, with the tasks that they should have
+   * @param intended the active workers, with the tasks that they should have
    */
   Optional<Candidate> selectScaling(
-      Optimizer.Problem problem, int workerCount, Placement located, Placement intended) {
-    Placement sized = located.copyAtRate(problem.forecast().sizingRate());
-    Optional<Candidate> scaling =
-        requireCount(
-                Action.UNDO_SCALE_IN, scaleInGuard.addRound(problem), problem, workerCount, sized)
+      Optimizer.Problem problem, int workerCount, Placement intended) {
+    Placement kept = copyAtRate(intended, problem.forecast().keptRate(), problem);
+    int restoredCount = guard.addRound(problem);
+    Optional<Candidate> growth =
+        requireCount(Action.UNDO_SCALE_IN, restoredCount, problem, workerCount, kept)
             .or(
                 () ->
                     requireCount(
@@ -39,144 +46,144 @@ final class CountController {
                         problem.bursts().minCount(),
                         problem,
                         workerCount,
-                        sized))
-            .or(() -> selectGrowth(problem, workerCount, sized, intended))
-            .or(() -> selectScaleIn(problem, workerCount, located));
-    scaling.filter(each -> each.action() == Action.SCALE_IN).ifPresent(scaleInGuard::recordScaleIn);
-    if (scaling.isPresent()) {
-      surplusSeconds = 0;
-      narrowSurplusSeconds = 0;
+                        kept))
+            .or(
+                () ->
+                    requireCount(
+                        Action.ADD_STORAGE, kept.countStorageWorkers(), problem, workerCount, kept))
+            .or(() -> selectScaleOut(problem, workerCount, kept))
+            .or(() -> selectSwap(problem, workerCount, intended));
+    hasGrownOnRamp = problem.forecast().isRising() && (hasGrownOnRamp || growth.isPresent());
+    if (growth.isPresent()) {
+      recentWork.clear();
+      overloadSum = 0;
+      slowWorkerSeconds = 0;
+      return growth;
     }
-    return scaling;
+    return selectScaleIn(problem, workerCount, kept);
   }
 
   private static Optional<Candidate> requireCount(
-      Action action, int minCount, Optimizer.Problem problem, int workerCount, Placement sized) {
+      Action action, int minCount, Optimizer.Problem problem, int workerCount, Placement kept) {
     int newCount = Math.min(minCount, problem.maxCount());
     return workerCount < newCount
         ? Optional.of(
             new Candidate(
                 action,
-                Candidates.packWorkers(sized, workerCount),
-                Candidates.packWorkers(sized, newCount)))
+                Candidates.packWorkers(kept, workerCount),
+                Candidates.packWorkers(kept, newCount)))
         : Optional.empty();
   }
 
-  private Optional<Candidate> selectGrowth(
-      Optimizer.Problem problem, int workerCount, Placement sized, Placement intended) {
-    var candidates = new ArrayList<Candidate>();
-    if (workerCount < problem.maxCount() && !problem.bursts().isInProgress()) {
-      // A further worker costs 1, and saves at most the present risk.
-      if (Objective.sumAvoidableRisks(intended.copyWithModel(sized.getModel())) > 1) {
-        Candidate scaleOut = searchCount(Action.SCALE_OUT, sized, workerCount, problem.maxCount());
-        // The forecast has already separated a rise from noise, and waiting would use up its lead.
-        if (problem.forecast().trend() == Forecast.Trend.RISING
-            && scaleOut.after().countBins() > workerCount) {
-          Placement later = sized.copyAtRate(problem.forecast().stepRate());
-          int minCount = scaleOut.after().countBins();
-          Placement after =
-              Candidates.searchCount(
-                  later, Candidates.packWorkers(later, minCount), problem.maxCount());
-          return Optional.of(
-              new Candidate(
-                  Action.SCALE_OUT, scaleOut.before(), after.copyWithModel(sized.getModel())));
-        }
-        candidates.add(scaleOut);
-      }
-      if (problem.mayScaleIn() && workerCount == sized.countBins()) {
-        Candidates.swapSlowWorker(intended)
-            .ifPresent(swapped -> candidates.add(new Candidate(Action.SWAP, intended, swapped)));
-      }
-    }
-    return ledger.selectCandidate(candidates, problem.elapsedSeconds(), problem.leadSeconds());
+  private Optional<Candidate> selectScaleOut(
+      Optimizer.Problem problem, int workerCount, Placement kept) {
+    Placement sized = copyAtRate(kept, problem.forecast().sizingRate(), problem);
+    double overload =
+        workerCount < problem.maxCount()
+                && !problem.bursts().isInProgress()
+                && Objective.computeOverload(sized) > 0
+            ? Objective.computeOverload(Candidates.packWorkers(sized, workerCount))
+            : 0;
+    overloadSum =
+        overload > 0
+            ? overloadSum + problem.elapsedSeconds() * Math.min(overload, 2 * Tuning.LOAD_TOLERANCE)
+            : 0;
+    // A ramp and a backlog have already been told from noise, and waiting would use up the lead.
+    boolean isConfirmed =
+        problem.forecast().isRising()
+            || problem.isOverloaded()
+            || overloadSum >= Tuning.MAX_OVERLOAD_SUM;
+    return overload > 0 && isConfirmed
+        ? searchCount(Action.SCALE_OUT, kept, workerCount, problem.maxCount())
+        : Optional.empty();
   }
 
-  /** Each step is based on measurements from after the moves of the previous one. */
-  private Optional<Candidate> selectScaleIn(
-      Optimizer.Problem problem, int workerCount, Placement located) {
-    Placement sized = located.copyAtRate(scaleInGuard.computeKeptRate(problem));
-    BurstForecaster.Outlook bursts = problem.bursts();
-    int minCount =
-        Math.max(
-            problem.minCount(),
-            Math.max(bursts.keptCount(), scaleInGuard.computeMinCount(problem)));
-    while (minCount < Tuning.MAX_RESERVE_COUNT && !hasReserve(problem, sized, minCount)) {
-      minCount++;
-    }
-    if (workerCount <= minCount || !problem.mayScaleIn() || problem.isMoving()) {
-      surplusSeconds = Math.max(0, surplusSeconds - problem.elapsedSeconds());
-      return Optional.empty();
-    }
-    int stepCount = Math.max(1, (int) (Tuning.MAX_STEP_FRACTION * workerCount));
-    int limitCount = Math.max(minCount, workerCount - stepCount);
-    int fewestCount = searchScaleIn(sized, workerCount, limitCount, 0).after().countBins();
-    surplusSeconds = fewestCount < workerCount ? surplusSeconds + problem.elapsedSeconds() : 0;
-    if (surplusSeconds < Tuning.SCALE_IN_SECONDS) {
-      return selectNarrowScaleIn(problem, workerCount, sized);
-    }
-    // The model's error grows with the part of the work that moves. One worker may always go.
-    double margin = Tuning.STEP_MARGIN * (workerCount - fewestCount) / workerCount;
-    Candidate scaleIn = searchScaleIn(sized, workerCount, fewestCount, margin);
-    if (!isSafe(scaleIn, sized)) {
-      scaleIn = searchScaleIn(sized, workerCount, workerCount - 1, 0);
-    }
-    return isSafe(scaleIn, sized)
-        ? Optional.of(scaleIn)
-        : selectNarrowScaleIn(problem, workerCount, sized);
-  }
-
-  /** Returns whether {@code count} workers could scale out again in time. */
-  private static boolean hasReserve(Optimizer.Problem problem, Placement sized, int count) {
-    double memoryBytes =
-        Numerics.computeMedian(
-            problem.snapshot().workers().stream().mapToDouble(WorkerSlot::memoryBytes));
-    long stateBytes =
-        sized.getTasks().stream().mapToLong(task -> task.footprint().liveBytes()).sum();
-    double freeLoad = Tuning.MAX_TARGET_LOAD - sized.predictMeanLoad(count);
-    return stateBytes <= count * memoryBytes
-        || count * sized.createTypicalMachine().speed() * freeLoad >= Tuning.RESERVED_CORES;
-  }
-
-  /** Returns whether {@code scaleIn} releases a worker, and makes none too busy for any machine. */
-  private static boolean isSafe(Candidate scaleIn, Placement sized) {
-    return scaleIn.after().countBins() < scaleIn.before().countBins()
-        && scaleIn.after().copyWithModel(sized.getModel()).predictPeakLoad()
-            <= Math.max(
-                Tuning.MAX_TARGET_LOAD, sized.predictPeakLoad() + Tuning.LOAD_TOLERANCE / 2);
+  private Optional<Candidate> selectSwap(
+      Optimizer.Problem problem, int workerCount, Placement intended) {
+    Optional<Placement> swapped =
+        problem.mayScaleIn()
+                && workerCount < problem.maxCount()
+                && workerCount == intended.countBins()
+            ? Candidates.swapSlowWorker(intended)
+            : Optional.empty();
+    slowWorkerSeconds = swapped.isPresent() ? slowWorkerSeconds + problem.elapsedSeconds() : 0;
+    return swapped
+        .filter(_ -> slowWorkerSeconds >= Tuning.PAYBACK_SECONDS)
+        .map(after -> new Candidate(Action.SWAP, intended, after));
   }
 
   /**
-   * In a small cluster, the margin can cost a fifth more workers, so a long measurement replaces
-   * it. At a low target it stays, since the workers may hold less than that.
+   * A released worker that is needed again costs the lead time. So, as in the ski-rental problem, a
+   * worker goes once it has been a surplus for that long.
    */
-  private Optional<Candidate> selectNarrowScaleIn(
-      Optimizer.Problem problem, int workerCount, Placement sized) {
-    if (workerCount > Tuning.MIN_PRICED_WORKERS
-        || sized.getModel().getTargetLoad() < Tuning.MAX_TARGET_LOAD - 2 * Tuning.LOAD_TOLERANCE) {
+  private Optional<Candidate> selectScaleIn(
+      Optimizer.Problem problem, int workerCount, Placement kept) {
+    double previousRepackSeconds = repackSeconds;
+    repackSeconds = 0;
+    double work = sumWork(kept);
+    recentWork.add(work);
+    boolean isWindowFull = recentWork.size() > problem.leadSeconds();
+    while (recentWork.size() > problem.leadSeconds() + 1) {
+      recentWork.removeFirst();
+    }
+    double maxWork = Collections.max(recentWork);
+    int minCount =
+        Collections.max(
+            List.of(
+                problem.minCount(),
+                problem.bursts().keptCount(),
+                kept.countStorageWorkers(),
+                guard.computeMinCount(maxWork)));
+    if (!isWindowFull || hasGrownOnRamp || !problem.mayScaleIn() || workerCount <= minCount) {
       return Optional.empty();
     }
-    Candidate scaleIn = searchCount(Action.SCALE_IN, sized, workerCount, workerCount - 1);
-    boolean isSurplus =
-        scaleIn.after().countBins() < workerCount
-            && scaleIn.after().predictPeakLoad()
-                < sized.getModel().getTargetLoad() + Tuning.LOAD_TOLERANCE / 2;
-    narrowSurplusSeconds =
-        Math.max(0, narrowSurplusSeconds + (isSurplus ? 1 : -1) * problem.elapsedSeconds());
-    return narrowSurplusSeconds < Tuning.NARROW_SCALE_IN_SECONDS
+    Placement busiest =
+        kept.copyWithModel(kept.getModel().scaleDemand(Numerics.divideOrZero(maxWork, work)));
+    if (busiest.predictMeanLoad(workerCount - 1)
+        > busiest.getModel().getTargetLoad() + Tuning.LOAD_TOLERANCE) {
+      return Optional.empty();
+    }
+    Optional<Candidate> scaleIn = searchCount(Action.SCALE_IN, busiest, workerCount, minCount);
+    if (scaleIn.isEmpty()) {
+      Optional<Candidate> repacking = repackForOneFewer(busiest, workerCount);
+      repackSeconds = repacking.isPresent() ? previousRepackSeconds + problem.elapsedSeconds() : 0;
+      scaleIn = repacking.filter(_ -> repackSeconds >= Tuning.PAYBACK_SECONDS);
+    }
+    scaleIn.ifPresent(change -> guard.recordScaleIn(change, maxWork));
+    return scaleIn;
+  }
+
+  /** A steepening or a backlog adds as much to a later rate as to the sizing rate. */
+  private static Placement copyAtRate(Placement placement, double rate, Optimizer.Problem problem) {
+    Forecast forecast = problem.forecast();
+    double surge = Math.max(0, forecast.peakRate() - forecast.sizingRate());
+    return placement.copyWithModel(placement.getModel().withRates(rate, rate + surge));
+  }
+
+  /** A release moves only the released tasks, which can leave the room on the wrong workers. */
+  private static Optional<Candidate> repackForOneFewer(Placement placement, int workerCount) {
+    if (workerCount > placement.countBins()) {
+      return Optional.empty();
+    }
+    Placement after = Candidates.repackWorkers(Candidates.packWorkers(placement, workerCount - 1));
+    return after.countBins() < workerCount
+            && Objective.computeExcessLoad(after) <= 0
+            && MovePrices.priceMoves(after) <= Tuning.STRUCTURE_PAYBACK_SECONDS
+        ? Optional.of(new Candidate(Action.SCALE_IN, placement, after))
+        : Optional.empty();
+  }
+
+  private static double sumWork(Placement placement) {
+    return placement.getTasks().stream().mapToDouble(placement.getModel()::computeRecordWork).sum();
+  }
+
+  /** Returns the change to the best count up to {@code limitCount}, if that is another one. */
+  private static Optional<Candidate> searchCount(
+      Action action, Placement placement, int workerCount, int limitCount) {
+    Placement before = Candidates.packWorkers(placement, workerCount);
+    Placement after = Candidates.searchCount(placement, before, limitCount);
+    return after.countBins() == workerCount
         ? Optional.empty()
-        : Optional.of(scaleIn);
-  }
-
-  private static Candidate searchScaleIn(
-      Placement sized, int workerCount, int minCount, double extraMargin) {
-    double margin = Tuning.SCALE_IN_MARGIN * (1 - sized.getModel().getTargetLoad()) + extraMargin;
-    Placement busier = sized.copyWithModel(sized.getModel().scaleDemand(1 + margin));
-    return searchCount(Action.SCALE_IN, busier, workerCount, minCount);
-  }
-
-  private static Candidate searchCount(
-      Action action, Placement sized, int workerCount, int limitCount) {
-    Placement packed = Candidates.packWorkers(sized, workerCount);
-    return new Candidate(action, packed, Candidates.searchCount(sized, packed, limitCount));
+        : Optional.of(new Candidate(action, before, after));
   }
 }

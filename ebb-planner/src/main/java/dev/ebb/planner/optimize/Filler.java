@@ -16,8 +16,8 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /**
- * Gives each empty bin one chain, and tasks of it from the most loaded hosts. No task moves to a
- * bin that had tasks.
+ * Gives each empty bin one chain, and tasks of it from the most loaded hosts. It gets a second
+ * chain if the first is too small. No task moves to a bin that had tasks.
  */
 final class Filler {
   /** A host with recently moved tasks counts with this much of its load, unless it is too busy. */
@@ -59,17 +59,16 @@ final class Filler {
       List<Bin> batch = emptyBins.subList(start, Math.min(start + batchSize, emptyBins.size()));
       int chain = selectChain(batch.getFirst());
       targetsByChain.computeIfAbsent(chain, _ -> new ArrayList<>()).addAll(batch);
-      moveTasks(chain, batch, predictMeanLoad());
+      moveTasks(chain, batch, placement.predictMeanLoad(placement.countBins()));
     }
     // The chains' loads differ from the mean, since each has a whole number of bins.
     targetsByChain.forEach((chain, targets) -> moveTasks(chain, targets, Double.POSITIVE_INFINITY));
-  }
-
-  /** Returns the planning load of each bin if all were equally busy. */
-  private double predictMeanLoad() {
-    return placement.predictMeanLoad(placement.countBins())
-        + placement.getTasks().stream().mapToDouble(placement.getModel()::computeHeadroom).sum()
-            / placement.countBins();
+    double meanLoad = placement.predictMeanLoad(placement.countBins());
+    for (Bin bin : emptyBins) {
+      if (placement.predictPlanningLoad(bin) < meanLoad - 2 * Tuning.LOAD_TOLERANCE) {
+        moveTasks(selectChain(bin), List.of(bin), meanLoad);
+      }
+    }
   }
 
   /** Returns the chain whose hosts would gain most from sharing their work with {@code target}. */

@@ -1,6 +1,5 @@
 package dev.ebb.planner.optimize;
 
-import dev.ebb.planner.Numerics;
 import dev.ebb.planner.Tuning;
 import dev.ebb.planner.model.Bin;
 import dev.ebb.planner.model.Placement;
@@ -9,8 +8,6 @@ import java.util.BitSet;
 
 /** What moves cost once, in worker-seconds. */
 final class MovePrices {
-  /** The price of compiling a further chain on a worker that serves others. */
-  static final double COLD_CHAIN_PRICE = Tuning.BURST_WEIGHT * Tuning.COMPILATION_SECONDS;
 
   private MovePrices() {}
 
@@ -26,12 +23,8 @@ final class MovePrices {
     }
     long hotBytes =
         Math.min(task.cachedBytes() + task.footprint().indexBytes(), Tuning.MAX_HOT_BYTES);
-    double copySeconds =
-        task.hasStandbyOn(target)
-            ? 0
-            : hotBytes * Tuning.COPY_NANOS_PER_BYTE / Numerics.NANOS_PER_SECOND;
     return Tuning.MOVE_PRICE
-        + Tuning.BURST_WEIGHT * copySeconds
+        + (task.hasStandbyOn(target) ? 0 : Tuning.COPY_PRICE_PER_BYTE * hotBytes)
         + Tuning.REPEATED_MOVE_PRICE
             * Math.max(0, 1 - task.secondsSinceMove() / Tuning.MOVE_COOLDOWN_SECONDS);
   }
@@ -46,6 +39,6 @@ final class MovePrices {
     }
     coldChains.andNot(warmChains);
     // A worker without tasks compiles during its warm-up, when that delays no record.
-    return price + (warmChains.isEmpty() ? 0 : COLD_CHAIN_PRICE * coldChains.cardinality());
+    return price + (warmChains.isEmpty() ? 0 : Tuning.COLD_CHAIN_PRICE * coldChains.cardinality());
   }
 }

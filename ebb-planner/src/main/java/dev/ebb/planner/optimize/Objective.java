@@ -3,26 +3,52 @@ package dev.ebb.planner.optimize;
 import dev.ebb.planner.Tuning;
 import dev.ebb.planner.model.Bin;
 import dev.ebb.planner.model.Placement;
+import java.util.Arrays;
 import java.util.List;
 
 /** What the planner minimizes: worker-seconds, plus a price for the risk of late outputs. */
 public final class Objective {
   private Objective() {}
 
-  /** Returns what {@code placement} costs per second, in workers. */
+  /** Returns the logarithm of the worker count, plus a price for any load above the sizing load. */
   static double computeCost(Placement placement) {
-    return placement.countBins() + sumAvoidableRisks(placement);
+    return StrictMath.log(placement.countBins())
+        + Tuning.OVERLOAD_PRICE * Math.max(0, computeExcessLoad(placement));
   }
 
-  /** Returns the part of {@link #sumRisks} that further workers could remove. */
-  static double sumAvoidableRisks(Placement placement) {
-    double weight = Math.max(1, (double) Tuning.MIN_PRICED_WORKERS / placement.countBins());
-    return weight
-        * placement.getBins().stream()
-            .mapToDouble(
-                bin -> Math.max(predictDivisibleLoad(placement, bin), getPricedStorageUse(bin)))
-            .map(use -> priceLoad(placement, use))
-            .sum();
+  /** Returns the load above that for which a count is chosen, which is just below the target. */
+  static double computeExcessLoad(Placement placement) {
+    return computeOverload(placement) + computeHysteresis(placement.getModel().getTargetLoad());
+  }
+
+  /**
+   * Returns the load at which equal workers would risk as many late outputs as those of {@code
+   * placement}. That risk grows e-fold with every {@link Tuning#LOAD_TOLERANCE} of load.
+   */
+  private static double computeEffectiveLoad(Placement placement) {
+    double[] loads =
+        placement.getBins().stream()
+            .mapToDouble(bin -> predictSizingLoad(placement, bin))
+            .toArray();
+    double maxLoad = Arrays.stream(loads).max().orElse(0);
+    double meanRisk =
+        Arrays.stream(loads)
+            .map(load -> StrictMath.exp((load - maxLoad) / Tuning.LOAD_TOLERANCE))
+            .average()
+            .orElse(1);
+    return maxLoad + Tuning.LOAD_TOLERANCE * StrictMath.log(meanRisk);
+  }
+
+  /**
+   * Returns a load that is at most the target if {@code bin} holds the rate at the target load, and
+   * a surge of it without saturation.
+   */
+  private static double predictSizingLoad(Placement placement, Bin bin) {
+    double headroom =
+        Tuning.MAX_LOAD - Tuning.LOAD_TOLERANCE - placement.getModel().getTargetLoad();
+    double surgeLoad = placement.predictSurgeLoad(bin) - headroom;
+    return predictDivisibleLoad(placement, bin)
+        + (surgeLoad > 0 && !placement.isIndivisible(bin) ? surgeLoad : 0);
   }
 
   static boolean hasOverloadedBin(Placement placement) {
@@ -30,25 +56,14 @@ public final class Objective {
         .anyMatch(bin -> computeUse(placement, bin) > placement.getModel().getTargetLoad());
   }
 
-  /**
-   * Returns whether the workers together exceed the target load, or tasks arrive at one that is
-   * then clearly above it, or whose disk or memory is then too full.
-   */
-  static boolean isOverloaded(Placement placement) {
-    double targetLoad = placement.getModel().getTargetLoad();
-    // The noise that lowers the target also makes the prediction for one worker less certain.
-    double maxLoad =
-        targetLoad
-            + Tuning.LOAD_TOLERANCE / 2
-            + Math.max(0, targetLoad - Tuning.MIN_TARGET_LOAD) / 3;
-    double totalLoad =
-        placement.getBins().stream().mapToDouble(bin -> predictDivisibleLoad(placement, bin)).sum();
-    return totalLoad > placement.countBins() * (targetLoad + Tuning.LOAD_TOLERANCE / 2)
-        || placement.getBins().stream()
-            .filter(bin -> bin.listTasks().stream().anyMatch(task -> !task.isLocatedOn(bin)))
-            .anyMatch(
-                bin ->
-                    getPricedStorageUse(bin) > 0 || predictDivisibleLoad(placement, bin) > maxLoad);
+  /** Quiet machines have a high target, and their estimates vary little. */
+  private static double computeHysteresis(double targetLoad) {
+    return Tuning.COUNT_HYSTERESIS * (Tuning.MAX_TARGET_LOAD + Tuning.LOAD_TOLERANCE - targetLoad);
+  }
+
+  /** Returns the effective load above the target, which is negative if there is room. */
+  static double computeOverload(Placement placement) {
+    return computeEffectiveLoad(placement) - placement.getModel().getTargetLoad();
   }
 
   static double sumRisks(Placement placement) {
@@ -83,13 +98,14 @@ public final class Objective {
   /**
    * Returns the price per second of running one worker at {@code load}. It grows exponentially, as
    * does the chance of a late output, and at the target load a unit of load costs as much as the
-   * workers that it would fill. Beyond saturation it grows quadratically, so that no single worker
-   * outweighs all others.
+   * workers that it would fill, half of whose load is fixed. Beyond saturation it grows
+   * quadratically, so that no single worker outweighs all others.
    */
   static double priceLoad(Placement placement, double load) {
     double targetLoad = placement.getModel().getTargetLoad();
     double excess = Math.max(0, load - 1) / Tuning.LOAD_TOLERANCE;
-    return Tuning.LOAD_TOLERANCE
+    return 2
+        * Tuning.LOAD_TOLERANCE
         / targetLoad
         * StrictMath.exp((Math.min(1, load) - targetLoad) / Tuning.LOAD_TOLERANCE)
         * (1 + excess + excess * excess / 2);

@@ -41,15 +41,7 @@ public final class Optimizer {
       boolean isCompiling,
       boolean isOverloaded,
       double leadSeconds,
-      double elapsedSeconds) {
-    /** Returns whether tasks are migrating, or a worker that has been released still has some. */
-    boolean isMoving() {
-      return !snapshot.migrations().isEmpty()
-          || snapshot.workers().stream()
-              .anyMatch(
-                  slot -> slot.isDraining() && snapshot.placement().containsValue(slot.node()));
-    }
-  }
+      double elapsedSeconds) {}
 
   /**
    * The outcome of one round.
@@ -103,8 +95,7 @@ public final class Optimizer {
       if (!hasRateDropped && (!problem.isCompiling() || Objective.hasOverloadedBin(placement))) {
         placement = improvePlacement(placement, problem);
       }
-      scaling =
-          countController.selectScaling(problem, workerCount, placement, placement).orElse(null);
+      scaling = countController.selectScaling(problem, workerCount, placement).orElse(null);
     }
     if (scaling != null) {
       isSwapping = scaling.action() == Action.SWAP;
@@ -162,17 +153,17 @@ public final class Optimizer {
 
   /**
    * Gives the workers without tasks their final share. The tasks for those that are still starting
-   * stay where they are, so that none moves from one new worker to the next.
+   * stay where they are, so that none moves from one new worker to the next, unless they are late
+   * there.
    */
   private Placement fillNewWorkers(Placement placement, Problem problem) {
     if (!hasMeasurements || placement.getBins().stream().noneMatch(Bin::isEmpty)) {
       return placement;
     }
-    int finalCount =
-        Math.min(workerCount, placement.countBins() + problem.snapshot().startingWorkerCount());
+    int startingCount = problem.isOverloaded() ? 0 : problem.snapshot().startingWorkerCount();
+    int finalCount = Math.min(workerCount, placement.countBins() + startingCount);
     Placement filled =
-        Candidates.fillWorkers(
-            placement.copyAtRate(problem.forecast().sizingRate()), finalCount, 0);
+        Candidates.fillWorkers(placement.copyAtRate(problem.forecast().keptRate()), finalCount, 0);
     for (Bin bin : filled.getBins()) {
       Bin target = placement.findBin(bin.getMachine().node());
       if (target != null && target.isEmpty()) {

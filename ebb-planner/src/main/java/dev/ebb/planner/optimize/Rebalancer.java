@@ -4,7 +4,6 @@ import dev.ebb.cluster.NodeId;
 import dev.ebb.planner.Numerics;
 import dev.ebb.planner.Tuning;
 import dev.ebb.planner.estimate.Estimate;
-import dev.ebb.planner.forecast.Forecast;
 import dev.ebb.planner.model.Bin;
 import dev.ebb.planner.model.ChainProfile;
 import dev.ebb.planner.model.Placement;
@@ -161,7 +160,7 @@ final class Rebalancer {
       return isLate(node) ? problem.elapsedSeconds() : Tuning.TRANSIENT_SECONDS;
     }
     // One that only a higher rate would cause can wait, unless that rate or moves are coming.
-    return price <= 0 || problem.forecast().trend() == Forecast.Trend.RISING
+    return price <= 0 || problem.forecast().isRising()
         ? Tuning.TRANSIENT_SECONDS
         : Tuning.PAYBACK_SECONDS;
   }
@@ -204,7 +203,7 @@ final class Rebalancer {
   private Placement repackWorkers(Placement placement, Optimizer.Problem problem) {
     Optional<Placement> best =
         problem.snapshot().startingWorkerCount() == 0
-                && problem.forecast().trend() != Forecast.Trend.RISING
+                && !problem.forecast().isRising()
                 && placement.isWorkKnown()
                 && (placement.countSurplusHosts() > 0
                     || (Objective.hasOverloadedBin(placement) && !isSaturated(problem)))

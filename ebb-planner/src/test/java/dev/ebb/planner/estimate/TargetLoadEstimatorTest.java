@@ -17,12 +17,9 @@ class TargetLoadEstimatorTest {
 
   private final TargetLoadEstimator estimator = new TargetLoadEstimator();
 
-  /**
-   * The other waits leave 180 ms, of which the queue may take 129 ms. A batch explains up to 100 ms
-   * at full load.
-   */
+  /** The other waits leave 180 ms for the queue. A batch explains up to 100 ms at full load. */
   @ParameterizedTest
-  @CsvSource({"5, 0.8", "43, 0.75", "55, 0.7", "500, 0.6"})
+  @CsvSource({"5, 0.8", "60, 0.75", "77, 0.7", "500, 0.65"})
   void findsTheLoadAtWhichTheQueueTakesItsPartOfTheLimit(
       double waitAtHalfLoadMs, double expectedLoad) {
     for (int window = 0; window < 300; window++) {

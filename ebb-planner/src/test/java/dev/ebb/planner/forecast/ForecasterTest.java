@@ -54,7 +54,9 @@ class ForecasterTest {
     for (int second = 30; second < forecasts.size(); second++) {
       assertThat(forecasts.get(second).currentRate())
           .isCloseTo(rate.applyAsDouble(second), withinPercentage(3));
-      assertThat(forecasts.get(second).sizingRate()).isGreaterThan(rate.applyAsDouble(second + 30));
+      assertThat(forecasts.get(second).sizingRate())
+          .isCloseTo(rate.applyAsDouble(second + 30), withinPercentage(10));
+      assertThat(forecasts.get(second).peakRate()).isGreaterThan(rate.applyAsDouble(second + 30));
     }
   }
 
@@ -88,11 +90,16 @@ class ForecasterTest {
   }
 
   @Test
-  void expectsARepeatedRampToBeNoSteeperThanTheFirst() {
-    List<Forecast> forecasts = listForecasts(150, 0.01, ForecasterTest::getSawtoothRate);
+  void expectsOnlyAYoungRampToSteepenFivefold() {
+    List<Forecast> forecasts =
+        listForecasts(300, 0, second -> 1_000 + 10.0 * Math.max(0, second - 60));
+    List<Forecast> steepForecasts =
+        listForecasts(300, 0, second -> 1_000 + 100.0 * Math.max(0, second - 60));
 
-    assertThat(forecasts.get(25).sizingRate()).isGreaterThan(3_000);
-    assertThat(forecasts.get(145).sizingRate()).isBetween(2_000.0, 2_600.0);
+    assertThat(forecasts.getLast().peakRate() - forecasts.getLast().currentRate())
+        .isCloseTo(5 * 10 * LEAD_SECONDS, withinPercentage(10));
+    assertThat(steepForecasts.getLast().peakRate() - steepForecasts.getLast().currentRate())
+        .isLessThan(3 * 100 * LEAD_SECONDS);
   }
 
   @Test
@@ -107,7 +114,7 @@ class ForecasterTest {
     }
 
     assertThat(forecasts.getLast().sizingRate()).isGreaterThan(forecasts.get(39).sizingRate());
-    assertThat(forecasts.getLast().keptRate()).isGreaterThan(2 * forecasts.getLast().sizingRate());
+    assertThat(forecasts.getLast().peakRate()).isGreaterThan(forecasts.get(39).peakRate());
   }
 
   /** The producers are blocked for 6 s, and then create the missing records within 12 s. */
@@ -126,7 +133,7 @@ class ForecasterTest {
     for (int second = 60; second < forecasts.size(); second++) {
       assertThat(forecasts.get(second).currentRate())
           .isCloseTo(1_000 + 10.0 * second, withinPercentage(5));
-      assertThat(forecasts.get(second).trend()).isEqualTo(Forecast.Trend.RISING);
+      assertThat(forecasts.get(second).isRising()).isTrue();
     }
   }
 
@@ -141,7 +148,7 @@ class ForecasterTest {
               return new Demand(rate, rate, 2 * rate, 0, true, true);
             });
 
-    assertThat(forecasts).noneMatch(forecast -> forecast.trend() == Forecast.Trend.RISING);
+    assertThat(forecasts).noneMatch(Forecast::isRising);
   }
 
   @Test

@@ -93,14 +93,12 @@ class IncrementalPlacementTest {
     assertThat(after.findBin(new NodeId(0))).isNotNull();
   }
 
-  /** Eight tasks would fill 81% of a disk, so that fewer than nine workers cannot hold all. */
+  /** The state fills 6.1 disks, so seven would be 87% full. */
   @Test
-  void refusesAScaleInThatTheDisksCannotHold() {
-    meanLoad = 0.05;
+  void countsTheWorkersWhoseDisksHoldTheState() {
     sourceTaskBytes = DISK_BYTES * 81 / 800;
-    Placement present = Candidates.repackWorkers(createPlacement());
 
-    assertThat(Candidates.searchCount(present, present, 1).countBins()).isEqualTo(WORKER_COUNT);
+    assertThat(createPlacement().countStorageWorkers()).isEqualTo(8);
   }
 
   @ParameterizedTest

@@ -46,6 +46,32 @@ final class ScenarioBenchmark {
     Workload light = Workload.createLight(72);
     IntToDoubleFunction day = new Day(60, 2_000_000)::getRate;
     var scenarios = new LinkedHashMap<String, LongFunction<Run>>();
+    Platform vms = Platform.SHARED_VMS;
+    Workload lean = Workload.createFleet(72, 9, 1_200, 59_000_000_000L);
+    Platform leanVms = vms.withRecordNanos(550);
+    scenarios.put("vm-day", seed -> runFullDay(light, vms, day, DAY_SECONDS, seed));
+    scenarios.put("vm-lean-day", seed -> runFullDay(lean, leanVms, day, DAY_SECONDS, seed));
+    scenarios.put(
+        "flash-crowd",
+        seed -> createSettled(lean, leanVms, 3, 300_000, 100, seed).runAtRate(120, 1_500_000));
+    scenarios.put(
+        "tripled-cost",
+        seed -> {
+          var cluster = createSettled(Workload.createHeavy(72), low, 4, 30_000, 90, seed);
+          cluster.workload = Workload.createFleet(72, 180_000, 1L << 30);
+          return cluster.runAtRate(120, 30_000);
+        });
+    scenarios.put(
+        "costly-links",
+        seed ->
+            new SyntheticCluster(
+                    Workload.createHeavy(160),
+                    low.withNoise(0.5).withLinkNanos(970_000),
+                    36,
+                    36,
+                    seed)
+                .runAtRate(360, 207_000)
+                .skipSeconds(120));
     scenarios.put("day", seed -> runDay(light, low, day, seed));
     scenarios.put("day-half-noise", seed -> runDay(light, low.withNoise(0.5), day, seed));
     scenarios.put("day-36-shards", seed -> runDay(Workload.createLight(36), low, day, seed));
@@ -145,6 +171,13 @@ final class ScenarioBenchmark {
       Workload workload, Platform platform, IntToDoubleFunction rate, long seed) {
     return createSettled(workload, platform, 12, rate.applyAsDouble(0), 100, seed)
         .runProfile(DAY_SECONDS, rate);
+  }
+
+  /** Starts like the day on VMs: on 24 workers, and then 180 s at the first rate. */
+  private static Run runFullDay(
+      Workload workload, Platform platform, IntToDoubleFunction rate, int seconds, long seed) {
+    return createSettled(workload, platform, 24, rate.applyAsDouble(0), 150, seed)
+        .runProfile(seconds, rate);
   }
 
   private static void printMeans(String name, List<Run> runs) {

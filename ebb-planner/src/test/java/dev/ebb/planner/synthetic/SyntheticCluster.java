@@ -16,6 +16,7 @@ import dev.ebb.planner.RateHistory;
 import dev.ebb.planner.ScalingPolicy;
 import dev.ebb.planner.WorkerSlot;
 import dev.ebb.planner.control.CostBasedPlanner;
+import dev.ebb.planner.schedule.ArrivalLimits;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -25,6 +26,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.SortedMap;
@@ -32,6 +34,7 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.IntToDoubleFunction;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +49,8 @@ public final class SyntheticCluster {
   private static final int COORDINATOR_COUNT = 3;
   private static final int WARM_UP_SECONDS = 8;
   private static final int RELEASE_SECONDS = 4;
+  private static final double SHED_SECONDS = 0.6;
+  private static final double MAX_SHED_TARGET_LOAD = 0.9;
   static final int MAX_MIGRATIONS_PER_WORKER = 3;
 
   public final SortedMap<NodeId, SyntheticWorker> workers = new TreeMap<>();
@@ -57,6 +62,9 @@ public final class SyntheticCluster {
 
   public boolean isMigrationEnabled = true;
 
+  /** Whether an overloaded worker sheds tasks to their standbys, without the planner. */
+  public boolean isSheddingEnabled = true;
+
   /** The time between the starts of workers that were requested together. */
   public int startIntervalSeconds;
 
@@ -66,12 +74,14 @@ public final class SyntheticCluster {
   private final Deque<Integer> startSeconds = new ArrayDeque<>();
   private final SyntheticProducer producer = new SyntheticProducer();
   private final SyntheticStandbys standbys = new SyntheticStandbys();
+  private int seconds;
+  private final ArrivalLimits limits =
+      new ArrivalLimits(() -> seconds * 1_000_000_000L, _ -> false, List.of());
   private Planner planner;
   private Plan plan;
   private RateHistory rateHistory = RateHistory.EMPTY;
   private Map<String, Double> recordedCosts = Map.of();
   private long planningNanos;
-  private int seconds;
   private int nextNodeId;
 
   /** Starts {@code minWorkers} cold workers, of which up to three are coordinators. */
@@ -151,7 +161,7 @@ public final class SyntheticCluster {
     SyntheticWorker worker = workers.remove(node);
     for (SyntheticTask task : tasks) {
       if (task.owner == worker || task.migrationTarget == worker) {
-        task.migrationTarget = null;
+        endMigration(task);
       }
       if (task.standby == worker) {
         task.standby = null;
@@ -240,8 +250,13 @@ public final class SyntheticCluster {
     SyntheticStandbys.advanceSeeds(tasks, workers.values());
     double demand = offeredRate + producer.getBacklog();
     double rate = Math.min(demand, externalRateLimit);
+    workers.values().forEach(worker -> worker.drawSpeed(platform));
+    if (isSheddingEnabled && isMigrationEnabled) {
+      for (SyntheticWorker worker : workers.values()) {
+        shedTasks(worker, conditions, Math.min(offeredRate, externalRateLimit));
+      }
+    }
     for (SyntheticWorker worker : workers.values()) {
-      worker.drawSpeed(platform.noise());
       rate = worker.limitRate(conditions, rate);
     }
     boolean isThrottled = rate < demand;
@@ -250,12 +265,16 @@ public final class SyntheticCluster {
     for (SyntheticWorker worker : workers.values()) {
       boolean isWarmingUp = worker.isWarmingUp() && worker.tasks.isEmpty();
       WorkerReport report = worker.runSecond(conditions, rate, timestampMs, isThrottled);
-      planner.observe(
-          worker.node,
-          seconds * 1_000_000_000L,
-          isWarmingUp ? WorkerReport.createEmpty(worker.coreCount) : report);
+      report = isWarmingUp ? WorkerReport.createEmpty(worker.coreCount) : report;
+      planner.observe(worker.node, seconds * 1_000_000_000L, report);
+      limits.recordReport(worker.getIncarnation(), report);
       lateFraction +=
           worker.computeLateFraction(conditions, Numerics.toSeconds(policy.latencyLimit()));
+    }
+    for (SyntheticTask task : tasks) {
+      if (task.standby != null && task.remainingSeedSeconds <= 0) {
+        limits.endSeed(task.id, task.standby.getIncarnation());
+      }
     }
     List<Run.Move> moves = advanceMigrations();
     while (!startSeconds.isEmpty() && startSeconds.getFirst() <= seconds) {
@@ -276,6 +295,39 @@ public final class SyntheticCluster {
         planningNanos);
   }
 
+  /** Moves up to two tasks off {@code worker} within this second, if {@code rate} overloads it. */
+  private void shedTasks(
+      SyntheticWorker worker, SyntheticWorker.Conditions conditions, double rate) {
+    for (int count = 0; count < 2 && worker.computeDemand(conditions, rate) > 1; count++) {
+      double demand = worker.computeDemand(conditions, rate);
+      Optional<SyntheticTask> shedTask =
+          worker.tasks.stream()
+              .filter(
+                  task ->
+                      task.standby != null
+                          && task.remainingSeedSeconds <= 0
+                          && task.migrationTarget == null)
+              .filter(
+                  task -> !task.standby.isDraining && task.standby.chainShares[task.id.chain()] > 0)
+              .filter(
+                  task ->
+                      task.standby.getLoad() + demand / worker.tasks.size() <= MAX_SHED_TARGET_LOAD)
+              .min(Comparator.comparingDouble(task -> task.standby.getLoad()));
+      if (shedTask.isEmpty()) {
+        return;
+      }
+      SyntheticTask task = shedTask.get();
+      task.owner = task.standby;
+      task.standby = worker;
+      task.owner.migrationCount++;
+      worker.migrationCount++;
+      limits.recordRoutes(List.of(task.getRoute()));
+      distributeTasks();
+      worker.addBacklog(
+          SHED_SECONDS * (demand - Math.max(1, worker.computeDemand(conditions, rate))));
+    }
+  }
+
   /** Returns the migrations that have ended. */
   private List<Run.Move> advanceMigrations() {
     var moves = new ArrayList<Run.Move>();
@@ -292,7 +344,8 @@ public final class SyntheticCluster {
                 !task.owner.isDraining && !task.migrationTarget.isNew()));
         task.standby = task.owner;
         task.owner = task.migrationTarget;
-        task.migrationTarget = null;
+        endMigration(task);
+        limits.recordRoutes(List.of(task.getRoute()));
         task.cacheMissFactor = task.getStateBytes(workload) > task.getHotBytes(workload) ? 1 : 0;
       }
     }
@@ -323,31 +376,65 @@ public final class SyntheticCluster {
     countLinks();
   }
 
+  private void endMigration(SyntheticTask task) {
+    if (task.migrationTarget != null) {
+      limits.endMove(task.id, task.migrationTarget.getIncarnation());
+      task.migrationTarget = null;
+    }
+  }
+
   private void startMigrations() {
+    limits.updateLimits(
+        workers.values().stream().map(SyntheticWorker::getIncarnation).collect(Collectors.toSet()),
+        tasks.size());
+    var movingTasks = new ArrayList<SyntheticTask>();
+    for (SyntheticTask task : tasks.reversed()) {
+      SyntheticWorker target = getTarget(task);
+      if (task.owner == null) {
+        task.owner = target;
+        task.standby = task.standby == target ? null : task.standby;
+        limits.recordRoutes(List.of(task.getRoute()));
+      } else if (isMigrationEnabled && task.owner != target && task.migrationTarget == null) {
+        assertThat(target.isDraining).isFalse();
+        movingTasks.add(task);
+      }
+    }
+    // This is the order of the coordinator.
+    movingTasks.sort(
+        Comparator.<SyntheticTask, Boolean>comparing(task -> task.owner.isDraining)
+            .thenComparingDouble(
+                task -> task.owner.isDraining ? task.owner.tasks.size() : -task.owner.getLoad())
+            .thenComparing(task -> task.standby != getTarget(task)));
+    movingTasks.forEach(this::prepareMove);
+    movingTasks.forEach(this::startMigration);
     workers.values().forEach(worker -> worker.migrationCount = 0);
     tasks.stream()
         .filter(task -> task.migrationTarget != null)
         .forEach(SyntheticCluster::countMigration);
-    // As in the coordinator, the tasks with little state come first.
-    Comparator<SyntheticTask> drainingLast =
-        Comparator.comparing(task -> task.owner != null && task.owner.isDraining);
-    for (SyntheticTask task : tasks.reversed().stream().sorted(drainingLast).toList()) {
-      SyntheticWorker target = Objects.requireNonNull(workers.get(plan.placement().get(task.id)));
-      if (task.owner == null) {
-        task.owner = target;
-        task.standby = task.standby == target ? null : task.standby;
-      } else if (isMigrationEnabled
-          && task.owner != target
-          && task.migrationTarget == null
-          && (target.isWarmingUp()
-              || Math.max(task.owner.migrationCount, target.migrationCount)
-                  < MAX_MIGRATIONS_PER_WORKER)) {
-        assertThat(target.isDraining).isFalse();
-        task.migrationTarget = target;
-        task.hadStandby = task.standby == target;
-        SyntheticStandbys.startSeed(task, target, workload);
-        countMigration(task);
-      }
+  }
+
+  private SyntheticWorker getTarget(SyntheticTask task) {
+    return Objects.requireNonNull(workers.get(plan.placement().get(task.id)));
+  }
+
+  private void prepareMove(SyntheticTask task) {
+    SyntheticWorker target = getTarget(task);
+    if (task.standby != target
+        && !limits.isServing(target.getIncarnation())
+        && limits.tryStartSeed(
+            task.getRoute(), target.getIncarnation(), ArrivalLimits.SeedPurpose.PREPARATION)) {
+      SyntheticStandbys.startSeed(task, target, workload);
+    }
+  }
+
+  private void startMigration(SyntheticTask task) {
+    SyntheticWorker target = getTarget(task);
+    boolean hasStandby = task.standby == target && task.remainingSeedSeconds <= 0;
+    if (target.hasReported
+        && limits.tryStartMove(task.getRoute(), target.getIncarnation(), !hasStandby)) {
+      task.migrationTarget = target;
+      task.hadStandby = task.standby == target;
+      SyntheticStandbys.startSeed(task, target, workload);
     }
   }
 

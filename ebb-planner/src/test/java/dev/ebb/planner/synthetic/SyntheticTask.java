@@ -1,6 +1,7 @@
 package dev.ebb.planner.synthetic;
 
 import dev.ebb.cluster.TaskId;
+import dev.ebb.cluster.control.Route;
 import org.jspecify.annotations.Nullable;
 
 /** One task of a {@link SyntheticCluster}. */
@@ -29,6 +30,10 @@ final class SyntheticTask {
   SyntheticTask(TaskId id, double share) {
     this.id = id;
     this.share = share;
+  }
+
+  Route getRoute() {
+    return new Route(id, 0, owner.getIncarnation());
   }
 
   long getHotBytes(Workload workload) {

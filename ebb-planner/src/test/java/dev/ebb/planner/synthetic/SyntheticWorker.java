@@ -1,5 +1,6 @@
 package dev.ebb.planner.synthetic;
 
+import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.control.CpuTime;
@@ -59,6 +60,7 @@ public final class SyntheticWorker {
   final List<SyntheticTask> tasks = new ArrayList<>();
   final double[] chainShares;
   boolean isDraining;
+  boolean hasReported;
   int warmUpSeconds;
   int emptySeconds;
   int migrationCount;
@@ -74,6 +76,8 @@ public final class SyntheticWorker {
   private double fastDrift;
   private double slowDrift;
   private double currentSpeed;
+  private double stolenLoad;
+  private int stealSeconds;
   private double backlogSeconds;
   private double load;
 
@@ -87,6 +91,10 @@ public final class SyntheticWorker {
     Arrays.fill(coldFractions, 1);
   }
 
+  Incarnation getIncarnation() {
+    return new Incarnation(node, 0);
+  }
+
   public double getLoad() {
     return load;
   }
@@ -97,6 +105,10 @@ public final class SyntheticWorker {
 
   public List<TaskId> listTasks() {
     return tasks.stream().map(task -> task.id).toList();
+  }
+
+  void addBacklog(double seconds) {
+    backlogSeconds += Math.max(0, seconds);
   }
 
   boolean isWarmingUp() {
@@ -114,7 +126,15 @@ public final class SyntheticWorker {
   /**
    * Draws this second's speed. On VMs, it varies by 7% each second, 10% over 5 s and 5% over 60 s.
    */
-  void drawSpeed(double noise) {
+  void drawSpeed(Platform platform) {
+    double noise = platform.noise();
+    if (--stealSeconds <= 0) {
+      stolenLoad = 0;
+      if (platform.stealsPerSecond() > 0 && random.nextDouble() < platform.stealsPerSecond()) {
+        stealSeconds = random.nextInt(2, 12);
+        stolenLoad = random.nextDouble(0.15, 0.45);
+      }
+    }
     fastDrift += -fastDrift / 5 + 0.1 * Math.sqrt(2.0 / 5) * random.nextGaussian();
     slowDrift += -slowDrift / 60 + 0.05 * Math.sqrt(2.0 / 60) * random.nextGaussian();
     currentSpeed = speed * Math.exp(noise * (fastDrift + slowDrift + 0.07 * random.nextGaussian()));
@@ -180,6 +200,7 @@ public final class SyntheticWorker {
       coldFractions[chain] *= isWarmingUp() || (rate > 0 && chainShares[chain] > 0) ? 0.88 : 1;
     }
     warmUpSeconds--;
+    hasReported = true;
 
     double coreNanos = 1e9 * coreCount;
     double servingLoad = load - compilerLoad / 4;
@@ -262,7 +283,7 @@ public final class SyntheticWorker {
   }
 
   /** Returns the load that {@code rate} would cause, which may exceed 1. */
-  private double computeDemand(Conditions conditions, double rate) {
+  double computeDemand(Conditions conditions, double rate) {
     Platform platform = conditions.platform();
     // A worker that has no time for a flush skips it.
     double nanos =
@@ -284,7 +305,7 @@ public final class SyntheticWorker {
             + Math.min(migrationCount, SyntheticCluster.MAX_MIGRATIONS_PER_WORKER) * HANDOVER_LOAD
             + seedLoad;
     // The compiler runs at a low priority.
-    return cores / currentSpeed / coreCount + getCompilerLoad() / 4 + foreignLoad;
+    return cores / currentSpeed / coreCount + getCompilerLoad() / 4 + foreignLoad + stolenLoad;
   }
 
   private double computeExecutionNanos(Conditions conditions, SyntheticTask task, double rate) {

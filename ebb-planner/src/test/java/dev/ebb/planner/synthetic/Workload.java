@@ -29,7 +29,14 @@ public record Workload(List<Chain> chains, int outputChain) {
 
   /** Returns four chains like the fleet's, in which a position takes {@code positionNanos}. */
   public static Workload createFleet(int shardCount, double positionNanos, long stateBytes) {
-    int laterCount = shardCount / 2;
+    return createFleet(shardCount, shardCount / 2, positionNanos, stateBytes);
+  }
+
+  /**
+   * Like {@link #createFleet(int, double, long)}, with {@code laterCount} shards per later chain.
+   */
+  public static Workload createFleet(
+      int shardCount, int laterCount, double positionNanos, long stateBytes) {
     return new Workload(
         List.of(
             new Chain(shardCount, 0.83 * positionNanos, stateBytes, Map.of(1, 1.0, 2, 0.05)),

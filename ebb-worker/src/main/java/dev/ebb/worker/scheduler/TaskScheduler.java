@@ -37,7 +37,7 @@ public final class TaskScheduler {
   private final ReplayPriority replayPriority = new ReplayPriority();
   private boolean isDeferringSlowCalls;
   private boolean isScheduled;
-  private boolean isMigrationSlice;
+  private long sliceCount;
   private long servingStartNanos;
   private boolean hasCrashed;
   private long busyStartNanos;
@@ -143,8 +143,7 @@ public final class TaskScheduler {
     long nowNanos = loop.getNanoTime();
     long deadlineNanos = nowNanos + TIME_SLICE_NANOS;
     BooleanSupplier shouldYield = () -> loop.getNanoTime() - deadlineNanos >= 0;
-    isMigrationSlice = !isMigrationSlice;
-    if (isMigrationSlice) {
+    if (++sliceCount % 4 != 0) {
       prioritizeLeavingTask();
     }
     while (hasRunnableTasks() && nowNanos - deadlineNanos < 0) {
@@ -182,8 +181,8 @@ public final class TaskScheduler {
   }
 
   /**
-   * Long blocks that alternate all end late, under overload after a migration's deadline. So every
-   * second time slice starts with the one that the oldest migration waits for.
+   * Long blocks that alternate all end late, under overload after a migration's deadline. So three
+   * of four time slices start with the one that the oldest migration waits for.
    */
   private void prioritizeLeavingTask() {
     for (ScheduledTask task : leavingTasks) {

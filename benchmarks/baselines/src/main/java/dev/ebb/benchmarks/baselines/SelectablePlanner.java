@@ -74,7 +74,6 @@ final class SelectablePlanner implements Planner {
     return new Plan(
         plan.workerCount(),
         plan.placement(),
-        plan.intendedPlacement(),
         plan.workersToRelease(),
         selection.flushMs() == 0 ? plan.flushInterval() : Duration.ofMillis(selection.flushMs()),
         "selection " + selection.id() + ": " + plan.reason(),
