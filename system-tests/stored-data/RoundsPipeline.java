@@ -15,9 +15,11 @@ import dev.ebb.api.state.BlobState;
 import dev.ebb.api.state.ListState;
 import dev.ebb.api.state.MapState;
 import dev.ebb.api.state.SortedMapState;
+import dev.ebb.api.state.StateDescriptor;
 import dev.ebb.api.state.ValueState;
 import dev.ebb.json.Json;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
@@ -182,6 +184,11 @@ public final class RoundsPipeline implements PipelineDefinition {
               ? createFirstOrigin()
               : new ValueState.Descriptor<>(
                   "origin", Codecs.ofRecord(Version2.Origin.class), new Version2.Origin(-1, -1));
+    }
+
+    @Override
+    public List<StateDescriptor> listStates() {
+      return List.of(COUNT, LIST, MAP, BLOBS, origin);
     }
 
     @Override

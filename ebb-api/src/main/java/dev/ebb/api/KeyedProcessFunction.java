@@ -1,6 +1,8 @@
 package dev.ebb.api;
 
+import dev.ebb.api.state.StateDescriptor;
 import dev.ebb.api.state.StatePrefetcher;
+import java.util.List;
 
 /**
  * A stage with state and timers for each key. Each call is a transaction: if it throws, its state
@@ -10,6 +12,15 @@ import dev.ebb.api.state.StatePrefetcher;
 @FunctionalInterface
 public interface KeyedProcessFunction<K, I, O> {
   void process(I record, KeyedContext<K, O> context);
+
+  /**
+   * Declares all states that the calls may use, so that a deploy can compare them. A call that uses
+   * any other fails. If the list is empty, the states are the descriptors in the function's fields,
+   * and the constants that its code reads.
+   */
+  default List<StateDescriptor> listStates() {
+    return List.of();
+  }
 
   /**
    * Names the map and blob entries that {@link #process} will use for {@code record}, so that a

@@ -1,5 +1,8 @@
 package dev.ebb.api;
 
+import dev.ebb.api.state.StateDescriptor;
+import java.util.List;
+
 /**
  * A {@link KeyedProcessFunction} over two streams with one key type. Both methods see the same
  * state and timers. Each stream keeps its order, and they interleave freely.
@@ -8,6 +11,11 @@ public interface TwoInputFunction<K, L, R, O> {
   void processLeft(L record, KeyedContext<K, O> context);
 
   void processRight(R record, KeyedContext<K, O> context);
+
+  /** See {@link KeyedProcessFunction#listStates}. */
+  default List<StateDescriptor> listStates() {
+    return List.of();
+  }
 
   /** See {@link KeyedProcessFunction#usesEventTime}. */
   default boolean usesEventTime() {

@@ -1,7 +1,7 @@
 package dev.ebb.deploy;
 
 import dev.ebb.runtime.graph.CodeReader;
-import dev.ebb.runtime.graph.StateFinder;
+import dev.ebb.runtime.graph.DeclaredStates;
 import java.io.IOException;
 import java.lang.classfile.Attributes;
 import java.lang.classfile.ClassFile;
@@ -21,7 +21,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 
 /**
- * Loads a pipeline's jar for {@link StateFinder}. It makes the lambdas serializable, since only
+ * Loads a pipeline's jar for {@link DeclaredStates}. It makes the lambdas serializable, since only
  * such a lambda tells which method holds its code.
  */
 final class InspectionClassLoader extends RewritingClassLoader {

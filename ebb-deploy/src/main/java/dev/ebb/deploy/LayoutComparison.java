@@ -135,22 +135,19 @@ public final class LayoutComparison {
     }
   }
 
+  /** A version of release 0.5.0 or earlier has not declared all its states. */
   private void compareCreatedStates(int stageIndex) {
     StageOutline before = previous.outlines().get(stageIndex);
-    StageOutline after = next.outlines().get(stageIndex);
-    if (before == null || after == null) {
+    if (before == null) {
       return;
     }
     StageDescriptor stage = next.stages().get(stageIndex);
     for (String name : before.createdStates()) {
-      if (!after.createdStates().contains(name)
-          && stage.states().stream()
-              .noneMatch(
-                  state ->
-                      !state.isRemoved() && !state.isUnattributed() && state.name().equals(name))) {
+      if (stage.states().stream()
+          .noneMatch(state -> !state.isRemoved() && state.name().equals(name))) {
         addChange(
             Severity.LOSSY,
-            "%s of %s, which its calls create, is renamed or removed"
+            "%s of %s, which its calls have created, is not declared"
                 .formatted(name, describeStage(stage)));
       }
     }
@@ -245,10 +242,12 @@ public final class LayoutComparison {
     }
   }
 
-  /** An unattributed state may be an unused constant, or belong to another stage. */
+  /**
+   * An earlier release's unattributed state may be an unused constant, or belong to another stage.
+   */
   private boolean losesState(StateDescriptor earlier, StateDescriptor state) {
     if (!earlier.isUnattributed()) {
-      return state.isRemoved() || state.isUnattributed();
+      return state.isRemoved();
     }
     return next.stages().stream()
         .flatMap(stage -> stage.states().stream())

@@ -128,7 +128,7 @@ record Predecessor(
     var selectors = new SelectorComparison(topology, probeValues);
     var declarations = new DeclarationComparison(topology);
     return new Predecessor(
-        new LayoutBuilder(topology.graph(), topology.layout()).correctStates(),
+        new LayoutBuilder(topology.graph(), topology.layout()).addMissingStates(),
         next ->
             describeFormats(next)
                 .compareWith(formats)

@@ -86,10 +86,10 @@ class TestDriverTest {
 
   @Test
   void detectsLossyStateCodec() {
+    var words = new ListState.Descriptor<>("words", LOSSY);
+
     assertFails(
-        () ->
-            (word, context) ->
-                context.getState(new ListState.Descriptor<>("words", LOSSY)).add(word + " "),
+        () -> (word, context) -> context.getState(words).add(word + " "),
         "the codec of state 'words' of stage 'keyed' is not lossless");
   }
 

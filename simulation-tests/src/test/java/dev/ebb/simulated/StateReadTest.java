@@ -12,6 +12,7 @@ import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.state.ListState;
 import dev.ebb.api.state.MapState;
+import dev.ebb.api.state.StateDescriptor;
 import dev.ebb.api.state.ValueState;
 import dev.ebb.simulated.cluster.ClusterConfig;
 import dev.ebb.simulated.cluster.SimulatedCluster;
@@ -44,6 +45,11 @@ class StateReadTest {
 
   private record IndirectWriter(CompletableFuture<ValueState.Descriptor<Long>> descriptor)
       implements KeyedProcessFunction<Long, Long, Long> {
+    @Override
+    public List<StateDescriptor> listStates() {
+      return List.of(descriptor.join());
+    }
+
     @Override
     public void process(Long number, KeyedContext<Long, Long> context) {
       context.getState(descriptor.join()).set(3L);
@@ -181,7 +187,7 @@ class StateReadTest {
   }
 
   @Test
-  void showsAStateWhoseUseIsNotVisibleInTheCode() {
+  void showsAStateThatOnlyTheFunctionsListDeclares() {
     assertThat(readStates(new IndirectWriter(CompletableFuture.completedFuture(COUNT))))
         .containsEntry("count", 3L);
   }

@@ -113,7 +113,11 @@ class FormUpgradeIT {
         .containsExactly(Change.Severity.REKEYING);
     assertThat(
             listSeverities(
-                legacy, createSource("private transient int hash;", "int sum", JSON_CODEC)))
+                legacy,
+                createSource(
+                    "@dev.ebb.api.codec.Discardable private transient int hash;",
+                    "int sum",
+                    JSON_CODEC)))
         .isEmpty();
   }
 

@@ -82,6 +82,10 @@ class RollbackIT {
               .lookUp("read-json", jsonTable, (line, table, context) -> context.emit(
                   line + " " + table.values().stream().map(Wrapper::direct).toList()), Codecs.STRING)
               .sinkTo("found-rows", Format.TEXT::toMessage);
+          var localBinaryState = new ValueState.Descriptor<>("local-binary", BINARY.codec(), Total.ZERO);
+          var localJsonState = new ValueState.Descriptor<>("local-json", JSON.codec(), Total.ZERO);
+          var localRenamedState =
+              new ListState.Descriptor<>("local-renamed", Json.createFormat(RENAMED.class));
           pipeline.readFrom("keys").map("parse", Format.TEXT::readValue, Codecs.STRING)
               .keyBy(key -> key, KeyType.STRING).process("total", (key, context) -> {
                 var binary = context.getState(BINARY);
@@ -90,13 +94,10 @@ class RollbackIT {
                 var list = context.getState(LIST);
                 var nested = context.getState(NESTED);
                 var beans = context.getState(BEANS);
-                var localBinary = context.getState(
-                    new ValueState.Descriptor<>("local-binary", BINARY.codec(), Total.ZERO));
-                var localJson = context.getState(
-                    new ValueState.Descriptor<>("local-json", JSON.codec(), Total.ZERO));
+                var localBinary = context.getState(localBinaryState);
+                var localJson = context.getState(localJsonState);
                 var holder = context.getState(HOLDER);
-                var localRenamed = context.getState(new ListState.Descriptor<>(
-                    "local-renamed", Json.createFormat(RENAMED.class)));
+                var localRenamed = context.getState(localRenamedState);
                 if (list.size() > 0) {
                   var mismatches = new TreeMap<>(Map.of(
                       "json", json.get(),

@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ebb.cluster.metadata.Deployment;
 import dev.ebb.cluster.metadata.Layout;
-import dev.ebb.cluster.metadata.Layout.StageDescriptor;
-import dev.ebb.cluster.metadata.Layout.StateDescriptor;
 import dev.ebb.cluster.metadata.ShardCounts;
 import dev.ebb.deploy.ContentStore;
 import dev.ebb.deploy.PipelineSource;
@@ -15,10 +13,9 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a deploy reports for the states of two stages in one class. It needs no cluster. */
@@ -34,7 +31,6 @@ class StateChangesIT {
         static final ListState.Descriptor<?> TOTAL = new ListState.Descriptor<>("total", Codecs.LONG);
         static final ListState.Descriptor<?> SUM = new ListState.Descriptor<>("sum", Codecs.LONG);
         static final ListState.Descriptor<?> REAL = new ListState.Descriptor<>("total", Codecs.DOUBLE);
-        static final ListState.Descriptor<?> EXPIRING = TOTAL.withTtl(java.time.Duration.ofHours(1));
         final ListState.Descriptor<?> shopField = TOTAL;
         final ListState.Descriptor<?> userField = STATE;
 
@@ -155,54 +151,18 @@ class StateChangesIT {
     assertThat(listChanges(current, function, "REAL")).containsExactly(TYPE_CHANGE);
   }
 
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      quoteCharacter = '"',
-      value = {
-        "SUM | SUM |",
-        "REAL | REAL |",
-        "SUM | REAL | LOSSY list state 'sum' of stage 'by-user' is removed",
-        "TOTAL | SUM | " + REMOVAL,
-        "TOTAL | REAL | " + TYPE_CHANGE,
-        "EXPIRING | TOTAL | LOSSY list state 'total' of stage 'by-user' loses its TTL, but its"
-            + " existing entries still expire"
-      })
-  void comparesLayoutOfEarlierRelease(String before, String after, String expected)
-      throws IOException {
-    Deployment current = deployFirstVersion(LAMBDA, before);
+  @Test
+  void comparesAStateThatTheLayoutOfAnEarlierReleaseLacks() throws IOException {
+    Deployment first = deployFirstVersion(LAMBDA, "TOTAL");
+    Layout layout = first.layout();
+    Deployment current =
+        first.withLayout(
+            layout.withStages(
+                layout.stages().stream().map(stage -> stage.withStates(List.of())).toList()));
 
-    List<String> changes =
-        listChanges(current.withLayout(shareStates(current.layout())), LAMBDA, after);
-
-    assertThat(changes).isEqualTo(expected == null ? List.of() : List.of(expected));
-  }
-
-  /** Earlier releases gave each stage of a class the first descriptor of each name. */
-  private static Layout shareStates(Layout layout) {
-    List<StateDescriptor> shared =
-        List.copyOf(
-            layout.stages().stream()
-                .flatMap(stage -> stage.states().stream())
-                .collect(
-                    Collectors.toMap(StateDescriptor::name, state -> state, (first, _) -> first))
-                .values());
-    List<StageDescriptor> stages =
-        layout.stages().stream()
-            .map(
-                stage ->
-                    stage.states().isEmpty()
-                        ? stage
-                        : new StageDescriptor(
-                            stage.name(),
-                            stage.kind(),
-                            stage.chain(),
-                            stage.key(),
-                            stage.timing(),
-                            shared,
-                            false))
-            .toList();
-    return new Layout(layout.version(), layout.chains(), stages, layout.links());
+    assertThat(listChanges(current, LAMBDA, "TOTAL")).isEmpty();
+    assertThat(listChanges(current, LAMBDA, "SUM")).containsExactly(REMOVAL);
+    assertThat(listChanges(current, LAMBDA, "REAL")).containsExactly(TYPE_CHANGE);
   }
 
   private Deployment deployFirstVersion(String function, String state) throws IOException {

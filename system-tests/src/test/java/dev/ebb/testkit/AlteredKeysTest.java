@@ -17,6 +17,7 @@ import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.compat.Revision;
 import dev.ebb.api.state.BlobState;
 import dev.ebb.api.state.MapState;
+import dev.ebb.api.state.StateDescriptor;
 import dev.ebb.api.state.ValueState;
 import dev.ebb.json.Json;
 import java.time.Duration;
@@ -177,11 +178,19 @@ class AlteredKeysTest {
             .sinkTo("results", Format.TEXT::toMessage);
   }
 
-  /** Counts in a value, a mapping and a blob's length. Its calls create the descriptors. */
+  /** Counts in a value, a mapping and a blob's length. */
   private record Counter<K>(Format<K> format, K name)
       implements KeyedProcessFunction<K, String, String> {
     static final ValueState.Descriptor<Integer> COUNT =
         new ValueState.Descriptor<>("count", Codecs.INT, 0);
+
+    @Override
+    public List<StateDescriptor> listStates() {
+      return List.of(
+          COUNT,
+          new MapState.Descriptor<>("map", format, Codecs.INT).withTtl(Duration.ofHours(1)),
+          new BlobState.Descriptor<>("blobs", format));
+    }
 
     @Override
     public void process(String text, KeyedContext<K, String> context) {

@@ -14,6 +14,7 @@ import dev.ebb.api.codec.Encoder;
 import dev.ebb.api.compat.Revision;
 import dev.ebb.api.state.BlobState;
 import dev.ebb.api.state.MapState;
+import dev.ebb.api.state.StateDescriptor;
 import dev.ebb.api.state.ValueState;
 import dev.ebb.json.Json;
 import dev.ebb.runtime.graph.Topology;
@@ -34,6 +35,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Keys that earlier releases have encoded differently. Each input is one key in JSON. */
 class StoredKeysTest {
+  private static final String STAMP = "{\"time\":\"1970-01-01T00:00:01Z\"}";
 
   /** The order in which release 0.1.0 opened the tables of a source's task. */
   private static final List<String> FIRST_RELEASE_TABLES = List.of("values");
@@ -235,7 +237,7 @@ class StoredKeysTest {
     task.loadBlock(Revision.V1, "{\"time\":1000}");
     task.loadBlock(Revision.V2, "{\"time\":1000}");
 
-    assertStopsUntilDeploy(task, "{\"time\":1000}");
+    assertStopsUntilDeploy(task, STAMP);
   }
 
   @Test
@@ -245,7 +247,7 @@ class StoredKeysTest {
     SingleTask task = createTask(1, List.of(), format, wrapCodec(format), key -> key);
     task.loadBlock(Revision.V2, "{\"time\":1000}");
 
-    task.runBlock("{\"time\":1000}");
+    task.runBlock(STAMP);
 
     assertThat(task.getTexts("counts")).containsExactly("1 1 1", "2 2 2");
   }
@@ -474,6 +476,14 @@ class StoredKeysTest {
   private record Counter<K>(Codec<K> codec) implements KeyedProcessFunction<K, K, String> {
     static final ValueState.Descriptor<Integer> COUNT =
         new ValueState.Descriptor<>("count", Codecs.INT, 0);
+
+    @Override
+    public List<StateDescriptor> listStates() {
+      return List.of(
+          COUNT,
+          new MapState.Descriptor<>("map", codec, Codecs.INT),
+          new BlobState.Descriptor<>("blobs", codec));
+    }
 
     @Override
     public void process(K record, KeyedContext<K, String> context) {

@@ -112,14 +112,8 @@ final class ClassFields {
           "make it an enum or a record");
     }
 
-    for (Field field : listInstanceFields(type)) {
-      if (fields.contains(field)) {
-        DerivedFieldCheck.checkStoredField(field, path + "." + field.getName());
-      } else {
-        DerivedFieldCheck.checkOmittedField(
-            field, hasDefaultConstructor(type), path + "." + field.getName());
-      }
-    }
+    fields.forEach(
+        field -> DerivedFieldCheck.checkStoredField(field, path + "." + field.getName()));
   }
 
   static @Nullable Object readField(Field field, Object instance) {

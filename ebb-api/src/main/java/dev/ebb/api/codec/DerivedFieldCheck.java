@@ -10,8 +10,6 @@ import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.OperatorInstruction;
 import java.lang.constant.ConstantDescs;
 import java.lang.reflect.Field;
-import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
@@ -24,7 +22,7 @@ import java.util.stream.Stream;
 
 /** Reads a class's bytecode for the computed fields that a decoded instance would get wrong. */
 final class DerivedFieldCheck {
-  private record MethodCode(String name, boolean hasParameters, List<Instruction> instructions) {
+  private record MethodCode(String name, List<Instruction> instructions) {
     boolean readsField(Field field) {
       return instructions.stream().anyMatch(each -> isAccess(each, Opcode.GETFIELD, field));
     }
@@ -70,23 +68,6 @@ final class DerivedFieldCheck {
                       && instructions.get(index - 3).opcode() == Opcode.ALOAD_0);
     }
 
-    /** Any other method that reads {@code field} before it writes it fills a cache. */
-    boolean derivesField(Field field, boolean isInitialized) {
-      if (isInitializer()
-          && hasParameters
-          && readsField(field)
-          && streamCalls()
-              .anyMatch(
-                  call ->
-                      call.name().stringValue().matches("(add|put|compute|merge|offer|push).*"))) {
-        return true;
-      }
-      return computesField(field)
-          && (isConstructor()
-              ? !isInitialized
-              : hasParameters && (isInitializer() || !readsField(field)));
-    }
-
     /**
      * Finds {@code new TreeSet<>(comparator)} in a field's assignment or a record's constructor.
      */
@@ -104,33 +85,6 @@ final class DerivedFieldCheck {
                           && order.name().stringValue().matches("(natural|reverse)Order"))
                       && (isAccess(instructions.get(index + 1), Opcode.PUTFIELD, field)
                           || (isConstructor() && field.getDeclaringClass().isRecord())));
-    }
-
-    /** Appends the code of the methods of {@code owner} that this one calls, at any depth. */
-    MethodCode inlineCalls(List<MethodCode> methods, Class<?> owner) {
-      var all = new ArrayList<>(instructions);
-      var inlinedNames = new HashSet<>(Set.of(ConstantDescs.INIT_NAME));
-      for (int index = 0; index < all.size(); index++) {
-        if (all.get(index) instanceof InvokeInstruction call
-            && isOwner(owner, call)
-            && inlinedNames.add(call.name().stringValue())) {
-          methods.stream()
-              .filter(method -> method.isPartOf(call.name().stringValue()))
-              .forEach(method -> all.addAll(method.instructions));
-        }
-      }
-      methods.stream()
-          .filter(method -> method.isPartOf(isConstructor() ? "new" : name))
-          .forEach(method -> all.addAll(method.instructions));
-      return new MethodCode(name, hasParameters, all);
-    }
-
-    boolean isPartOf(String methodName) {
-      return name.equals(methodName) || name.startsWith("lambda$" + methodName + "$");
-    }
-
-    boolean isInitializer() {
-      return isConstructor() || name.matches("set[A-Z].*");
     }
 
     Stream<InvokeInstruction> streamCalls() {
@@ -196,33 +150,6 @@ final class DerivedFieldCheck {
     }
   }
 
-  /** Throws if the transient {@code field} gets its value from code that a decoder does not run. */
-  static void checkOmittedField(Field field, boolean runsDefaultConstructor, String path) {
-    List<MethodCode> declared = listMethods(field.getDeclaringClass());
-    List<MethodCode> methods =
-        declared.stream()
-            .map(
-                method ->
-                    method.isInitializer()
-                        ? method.inlineCalls(declared, field.getDeclaringClass())
-                        : method)
-            .toList();
-    boolean isInitialized =
-        runsDefaultConstructor
-            && methods.stream()
-                .anyMatch(
-                    method ->
-                        method.isConstructor()
-                            && !method.hasParameters
-                            && method.computesField(field));
-    if (methods.stream().anyMatch(method -> method.derivesField(field, isInitialized))) {
-      throw new UnsupportedTypeException(
-          path,
-          "it is transient, but gets its value from a constructor or a setter",
-          "remove the modifier, or compute the field at its first use");
-    }
-  }
-
   private static boolean isAccess(Instruction instruction, Opcode opcode, Field field) {
     return instruction instanceof FieldInstruction access
         && access.opcode() == opcode
@@ -245,7 +172,6 @@ final class DerivedFieldCheck {
   private static MethodCode readMethod(MethodModel method) {
     return new MethodCode(
         method.methodName().stringValue(),
-        method.methodTypeSymbol().parameterCount() > 0,
         method.code().stream()
             .flatMap(CodeModel::elementStream)
             .filter(Instruction.class::isInstance)

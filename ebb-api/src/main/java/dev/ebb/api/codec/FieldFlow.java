@@ -20,12 +20,9 @@ record FieldFlow(String methodName, List<Step> steps, List<MethodModel> calledMe
     /** A source: a hash code that may differ between JVMs. */
     HASH_CODE,
 
-    /** An alias and a source: the method's receiver. */
+    /** An alias: the method's receiver. */
     THIS
   }
-
-  /** An alias: what a lookup in the container {@code field} has returned. */
-  record Element(Field field) {}
 
   /**
    * An operand.
@@ -63,7 +60,7 @@ record FieldFlow(String methodName, List<Step> steps, List<MethodModel> calledMe
   /** A call of code outside the class. A store in an array is a call of {@code put}. */
   record Call(String name, Value receiver, Value arguments) implements Step {}
 
-  record Branch(Value condition) implements Step {}
+  record Branch() implements Step {}
 
   <S extends Step> Stream<S> streamSteps(Class<S> type) {
     return steps.stream().filter(type::isInstance).map(type::cast);

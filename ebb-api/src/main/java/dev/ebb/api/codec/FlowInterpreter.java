@@ -3,7 +3,6 @@ package dev.ebb.api.codec;
 import dev.ebb.api.codec.FieldFlow.Assignment;
 import dev.ebb.api.codec.FieldFlow.Branch;
 import dev.ebb.api.codec.FieldFlow.Call;
-import dev.ebb.api.codec.FieldFlow.Element;
 import dev.ebb.api.codec.FieldFlow.Mark;
 import dev.ebb.api.codec.FieldFlow.Read;
 import dev.ebb.api.codec.FieldFlow.Step;
@@ -101,13 +100,11 @@ final class FlowInterpreter {
     this.inlinedMethods = inlinedMethods;
   }
 
-  /** {@code method} may belong to another class than {@code code}. */
   static FieldFlow interpretMethod(ClassCode code, MethodModel method) {
     var arguments = new ArrayList<Value>();
     if (!method.flags().has(AccessFlag.STATIC)) {
       arguments.add(createValue());
       arguments.getFirst().aliases().add(Mark.THIS);
-      arguments.getFirst().sources().add(Mark.THIS);
     }
     for (int index = 0; index < method.methodTypeSymbol().parameterCount(); index++) {
       arguments.add(createValue());
@@ -182,7 +179,8 @@ final class FlowInterpreter {
       }
       case BranchInstruction branch -> {
         int operandCount = branch.opcode().name().startsWith("IF_") ? 2 : 1;
-        steps.add(new Branch(Value.computeFrom(popEntries(operandCount))));
+        popEntries(operandCount);
+        steps.add(new Branch());
         jumpTo(branch.target());
       }
       case TableSwitchInstruction table -> jumpToCases(table.cases(), table.defaultTarget());
@@ -199,7 +197,8 @@ final class FlowInterpreter {
   }
 
   private void jumpToCases(List<SwitchCase> cases, Label defaultTarget) {
-    steps.add(new Branch(pop(TypeKind.INT)));
+    pop(TypeKind.INT);
+    steps.add(new Branch());
     cases.forEach(each -> jumpTo(each.target()));
     jumpTo(defaultTarget);
   }
@@ -293,10 +292,6 @@ final class FlowInterpreter {
     if (!operands.isEmpty() && VIEW_METHODS.matcher(name).matches()) {
       result.viewedAliases().addAll(operands.getFirst().aliases());
       result.viewedAliases().addAll(operands.getFirst().viewedAliases());
-    } else if (name.matches("get|getOrDefault|computeIfAbsent")) {
-      for (Object alias : receiver.aliases()) {
-        result.aliases().add(alias instanceof Field field ? new Element(field) : new Object());
-      }
     }
     return result;
   }

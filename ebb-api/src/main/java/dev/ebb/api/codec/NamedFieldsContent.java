@@ -1,6 +1,5 @@
 package dev.ebb.api.codec;
 
-import dev.ebb.api.compat.CodecRules;
 import java.lang.reflect.Field;
 import java.util.BitSet;
 import java.util.List;
@@ -54,7 +53,7 @@ final class NamedFieldsContent implements ObjectCodec.Content {
   @Override
   @SuppressWarnings("NullAway") // Each codec accepts null.
   public void writeContent(Object value, int kind, Encoder encoder, String path) {
-    if (refusal != null && !CodecRules.isFourthRelease()) {
+    if (refusal != null && refusal.appliesToCurrentVersion()) {
       throw refusal.createException();
     }
     encoder.writeVarLong(fields.size());

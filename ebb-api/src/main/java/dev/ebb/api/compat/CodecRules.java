@@ -18,8 +18,7 @@ public enum CodecRules {
    *   <li>A pattern's inline flags apply to all of it, a time zone keeps only its id, and a
    *       calendar loses its Gregorian change.
    *   <li>A synchronized, concurrent or atomic object that a value holds twice is decoded as two.
-   *   <li>The class of an untyped value may have a field that its methods update and its codec
-   *       loses.
+   *   <li>The class of an untyped value may have any view or cached hash code.
    * </ul>
    */
   FOURTH_RELEASE,
@@ -27,7 +26,10 @@ public enum CodecRules {
   /** Like {@link #FIFTH_RELEASE}, but a record's map is sorted by its encoded keys. */
   FIFTH_RELEASE_WITH_SORTED_MAPS,
 
-  /** Those of release 0.5.0, in which the update of a session names no replaced windows. */
+  /**
+   * Those of release 0.5.0, in which the update of a session names no replaced windows, and the
+   * class of an untyped value may have any transient field.
+   */
   FIFTH_RELEASE,
 
   /** Like {@link #LATEST}, but a record's map is sorted by its encoded keys. */
@@ -49,6 +51,11 @@ public enum CodecRules {
   /** Returns whether a record's map is sorted by its encoded keys, whatever its own order. */
   public static boolean sortsRecordMaps() {
     return getCurrent().hasSortedMaps();
+  }
+
+  /** Returns whether a transient field of an untyped value needs {@code @Discardable}. */
+  public static boolean requiresDiscardable() {
+    return getCurrent().compareTo(FIFTH_RELEASE) > 0;
   }
 
   /** Returns whether the updates of a session have the windows that they replace. */

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  */
 public interface BlobState<M> {
   /** Declares a set of byte arrays. */
-  record Descriptor<M>(String name, Codec<M> nameCodec, @Nullable Duration ttl) {
+  record Descriptor<M>(String name, Codec<M> nameCodec, @Nullable Duration ttl)
+      implements StateDescriptor {
     public Descriptor {
       Ttls.validateTtl(name, ttl);
     }

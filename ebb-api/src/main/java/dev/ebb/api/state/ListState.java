@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  */
 public interface ListState<V> {
   /** Declares a list. */
-  record Descriptor<V>(String name, Codec<V> codec, @Nullable Duration ttl) {
+  record Descriptor<V>(String name, Codec<V> codec, @Nullable Duration ttl)
+      implements StateDescriptor {
     public Descriptor {
       Ttls.validateTtl(name, ttl);
     }

@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 public interface MapState<M, V> {
   /** Declares a map. */
   record Descriptor<M, V>(
-      String name, Codec<M> keyCodec, Codec<V> valueCodec, @Nullable Duration ttl) {
+      String name, Codec<M> keyCodec, Codec<V> valueCodec, @Nullable Duration ttl)
+      implements StateDescriptor {
     public Descriptor {
       Ttls.validateTtl(name, ttl);
     }

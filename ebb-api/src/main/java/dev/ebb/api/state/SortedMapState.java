@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  */
 public interface SortedMapState<M, V> extends MapState<M, V> {
   /** Declares a sorted map. It has no time to live: a timer can call {@link #removeRange}. */
-  record Descriptor<M, V>(String name, Codec<M> keyCodec, Codec<V> valueCodec) {}
+  record Descriptor<M, V>(String name, Codec<M> keyCodec, Codec<V> valueCodec)
+      implements StateDescriptor {}
 
   /** Returns a copy of the map's keys, ascending. */
   @Override

@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 /** One value for each key. */
 public interface ValueState<V> {
   /** Declares a value, which is {@code defaultValue} until it is set. */
-  record Descriptor<V>(String name, Codec<V> codec, V defaultValue, @Nullable Duration ttl) {
+  record Descriptor<V>(String name, Codec<V> codec, V defaultValue, @Nullable Duration ttl)
+      implements StateDescriptor {
     public Descriptor {
       Ttls.validateTtl(name, ttl);
     }

@@ -100,7 +100,7 @@ class FieldCodecsTest {
 
   @Test
   void rejectsTransientFieldThatOnlyAConstructorComputes() {
-    assertThatThrownBy(Codecs.ofFields(Doubled.class)::getSchema)
+    assertThatThrownBy(() -> RefusedFields.checkCodec(Codecs.ofFields(Doubled.class)))
         .hasMessageContaining("Doubled.twice: it is transient");
   }
 
@@ -137,7 +137,7 @@ class FieldCodecsTest {
 
   @Test
   void rejectsTransientFieldThatASetterFillsThroughAHelper() {
-    assertThatThrownBy(Codecs.ofFields(Indexed.class)::getSchema)
+    assertThatThrownBy(() -> RefusedFields.checkCodec(Codecs.ofFields(Indexed.class)))
         .hasMessageContaining("Indexed.index: it is transient");
   }
 

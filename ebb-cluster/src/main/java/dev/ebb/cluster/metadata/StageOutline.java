@@ -1,5 +1,7 @@
 package dev.ebb.cluster.metadata;
 
+import dev.ebb.api.compat.Revision;
+import dev.ebb.api.compat.Since;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -9,10 +11,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param inputs excludes the updates of tables
  * @param isBuffering whether it can take a record in one version, and emit it in a later one
- * @param createdStates the expressions by which its calls form the names of states, each in the
- *     form of {@link Layout.StateDescriptor#formatName}
+ * @param createdStates in a version of release 0.5.0 or earlier, the expressions by which its calls
+ *     form the names of states, each in the form of {@link Layout.StateDescriptor#formatName}
+ * @param declaresAllStates false in such a version, whose calls may use any state
  */
-public record StageOutline(List<Input> inputs, boolean isBuffering, List<String> createdStates) {
+public record StageOutline(
+    List<Input> inputs,
+    boolean isBuffering,
+    List<String> createdStates,
+    @Since(Revision.V6) boolean declaresAllStates) {
   /**
    * An edge into a stage.
    *

@@ -102,7 +102,7 @@ public record FormUpgrade(
       CodecValidator.validateStages(topology.graph().getStages());
       Layout previous =
           LegacyForm.call(
-              () -> new LayoutBuilder(topology.graph(), current.layout()).correctStates());
+              () -> new LayoutBuilder(topology.graph(), current.layout()).addMissingStates());
       return describe(
           previous,
           LegacyForm.call(() -> topology.describeAgain(previous)),

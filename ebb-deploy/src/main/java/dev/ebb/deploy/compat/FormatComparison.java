@@ -4,15 +4,9 @@ import dev.ebb.api.KeyType;
 import dev.ebb.api.Stage;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Schema;
-import dev.ebb.api.state.BlobState;
-import dev.ebb.api.state.ListState;
-import dev.ebb.api.state.MapState;
-import dev.ebb.api.state.SortedMapState;
-import dev.ebb.api.state.ValueState;
-import dev.ebb.cluster.metadata.Layout.StateDescriptor;
 import dev.ebb.runtime.graph.Edge;
 import dev.ebb.runtime.graph.StageGraph;
-import dev.ebb.runtime.graph.StageStates;
+import dev.ebb.runtime.graph.StateParts;
 import dev.ebb.runtime.graph.Topology;
 import dev.ebb.runtime.schema.Change;
 import dev.ebb.runtime.schema.Change.Severity;
@@ -74,9 +68,8 @@ public final class FormatComparison {
 
   public FormatComparison(Topology topology) {
     StageGraph graph = topology.graph();
-    var stageStates = new StageStates(graph);
     for (Stage stage : graph.getStages()) {
-      addStage(stage, graph.getChainIndex(stage), stageStates);
+      addStage(stage, graph.getChainIndex(stage));
     }
     for (Edge edge : graph.listHandoffEdges()) {
       addSchema(
@@ -135,7 +128,7 @@ public final class FormatComparison {
         .anyMatch(change -> change.severity() == Severity.INCOMPATIBLE);
   }
 
-  private void addStage(Stage stage, int chain, StageStates stageStates) {
+  private void addStage(Stage stage, int chain) {
     String subject = "stage '" + stage.name() + "'";
     KeyType<Object> keyType = stage.keyType();
     if (keyType != null && !stage.isTopic()) {
@@ -145,40 +138,20 @@ public final class FormatComparison {
           "the key of " + subject,
           keyType.codec());
     }
-    switch (stage.operation()) {
-      case Stage.KeyedProcess _ ->
-          stageStates.listDescriptors(stage).forEach(state -> addState(state, subject));
-      case Stage.Combine _ ->
-          addValue(Role.RECORD, "buffer", "groups", subject, stage.inputs().getFirst().codec());
-      default -> {}
+    if (!(stage.operation() instanceof Stage.AsyncMap)) {
+      Role role = stage.operation() instanceof Stage.Combine ? Role.RECORD : Role.STATE;
+      StateParts.listAll(stage).forEach(state -> addState(state, role, subject));
     }
   }
 
-  private void addState(Object descriptor, String stage) {
-    switch (descriptor) {
-      case ValueState.Descriptor<?> value ->
-          addValue(Role.STATE, "value", value.name(), stage, value.codec());
-      case ListState.Descriptor<?> list ->
-          addValue(Role.STATE, "list", list.name(), stage, list.codec());
-      case MapState.Descriptor<?, ?> map -> {
-        addKey("map", map.name(), stage, map.keyCodec());
-        addValue(Role.STATE, "map", map.name(), stage, map.valueCodec());
-      }
-      case SortedMapState.Descriptor<?, ?> map ->
-          addValue(Role.STATE, "sorted", map.name(), stage, map.valueCodec());
-      case BlobState.Descriptor<?> blobs -> addKey("blob", blobs.name(), stage, blobs.nameCodec());
-      default -> throw new IllegalArgumentException(descriptor + " is not a state descriptor");
+  private void addState(StateParts state, Role role, String stage) {
+    String subject = state.formatName() + " of " + stage;
+    Codec<?> keyCodec = state.findStoredKeyCodec();
+    if (keyCodec != null) {
+      String keySubject = "the key of " + subject;
+      addSchema(new Use(keySubject, Role.KEY, /* isStateValue= */ false), keySubject, keyCodec);
     }
-  }
-
-  private void addKey(String kind, String stateName, String stage, Codec<?> codec) {
-    String subject = "the key of " + StateDescriptor.formatName(kind, stateName) + " of " + stage;
-    addSchema(new Use(subject, Role.KEY, /* isStateValue= */ false), subject, codec);
-  }
-
-  private void addValue(Role role, String kind, String stateName, String stage, Codec<?> codec) {
-    String subject = StateDescriptor.formatName(kind, stateName) + " of " + stage;
-    addSchema(new Use(subject, role, /* isStateValue= */ true), subject, codec);
+    addSchema(new Use(subject, role, /* isStateValue= */ true), subject, state.valueCodec());
   }
 
   private void addSchema(Use use, String subject, Codec<?> codec) {

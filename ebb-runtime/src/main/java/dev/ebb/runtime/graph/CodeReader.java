@@ -26,9 +26,9 @@ public final class CodeReader {
     return false;
   }
 
-  /** Returns nothing for a class of the JDK, and for a generated one such as a lambda's. */
-  Optional<ClassModel> findModel(Class<?> type) {
-    return modelsByClass.computeIfAbsent(type, CodeReader::readModel);
+  /** Returns nothing unless {@code type} has a class file that {@link #usesApi}. */
+  Optional<ClassModel> findApiUser(Class<?> type) {
+    return modelsByClass.computeIfAbsent(type, _ -> readModel(type).filter(CodeReader::usesApi));
   }
 
   private static Optional<ClassModel> readModel(Class<?> type) {

@@ -11,6 +11,7 @@ import dev.ebb.api.state.BlobState;
 import dev.ebb.api.state.ListState;
 import dev.ebb.api.state.MapState;
 import dev.ebb.api.state.SortedMapState;
+import dev.ebb.api.state.StateDescriptor;
 import dev.ebb.api.state.ValueState;
 import dev.ebb.runtime.schema.KeyCodecCheck;
 import dev.ebb.runtime.schema.OrderedEncoding;
@@ -34,8 +35,7 @@ public final class CodecValidator {
         validateKey("the key of " + subject, stage.keyType().codec());
       }
       switch (stage.operation()) {
-        case Stage.KeyedProcess(var function) ->
-            StateFinder.findDescriptors(function).forEach(state -> validateState(state, subject));
+        case Stage.KeyedProcess(var function) -> validateStates(function, subject);
         case Stage.AsyncMap async -> validateCodec("the result of " + subject, async.codec());
         case Stage.Lookup lookup ->
             validateCodec("the table of " + subject, lookup.updates().codec());
@@ -44,7 +44,18 @@ public final class CodecValidator {
     }
   }
 
-  private static void validateState(Object descriptor, String stage) {
+  private static void validateStates(Object function, String stage) {
+    DeclaredStates states = DeclaredStates.of(function);
+    Optional<String> creatingMethod = states.findCreatingMethod();
+    if (creatingMethod.isPresent()) {
+      throw new InvalidPipelineException(
+          "%s creates a state descriptor during its calls, in %s; %s"
+              .formatted(stage, creatingMethod.get(), StateCheck.REMEDY));
+    }
+    states.listDescriptors().forEach(state -> validateState(state, stage));
+  }
+
+  private static void validateState(StateDescriptor descriptor, String stage) {
     UnaryOperator<String> subjects = name -> "state '" + name + "' of " + stage;
     switch (descriptor) {
       case ValueState.Descriptor<?> value -> {
@@ -63,7 +74,6 @@ public final class CodecValidator {
       }
       case BlobState.Descriptor<?> blobs ->
           validateKey("the key of " + subjects.apply(blobs.name()), blobs.nameCodec());
-      default -> throw new IllegalArgumentException(descriptor + " is not a state descriptor");
     }
   }
 

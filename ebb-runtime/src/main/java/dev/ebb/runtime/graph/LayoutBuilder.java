@@ -3,14 +3,7 @@ package dev.ebb.runtime.graph;
 import dev.ebb.api.KeyType;
 import dev.ebb.api.Stage;
 import dev.ebb.api.TableFunction;
-import dev.ebb.api.codec.Codec;
-import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Schema;
-import dev.ebb.api.state.BlobState;
-import dev.ebb.api.state.ListState;
-import dev.ebb.api.state.MapState;
-import dev.ebb.api.state.SortedMapState;
-import dev.ebb.api.state.ValueState;
 import dev.ebb.cluster.metadata.Deployment;
 import dev.ebb.cluster.metadata.Layout;
 import dev.ebb.cluster.metadata.Layout.Link;
@@ -19,18 +12,14 @@ import dev.ebb.cluster.metadata.Layout.StateDescriptor;
 import dev.ebb.cluster.metadata.SchemaHistory;
 import dev.ebb.cluster.metadata.ShardCounts;
 import dev.ebb.runtime.schema.SchemaConversion;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Describes a graph as the version that follows a layout. It matches their parts by name. */
@@ -48,15 +37,14 @@ public final class LayoutBuilder {
 
   /** Derives the shard count of each new chain from {@code counts}. */
   Layout buildLayout(ShardCounts counts) {
-    var stageStates = new StageStates(graph);
     var layout =
         new Layout(
             version,
             describeChains(counts),
-            describeStages(stageStates),
+            describeStages(),
             describeLinks(/* samplesKeys= */ true));
     return StageOutlines.addOutlines(
-        graph, stageStates, previous, StageHistories.extendHistories(graph, previous, layout));
+        graph, previous, StageHistories.extendHistories(graph, previous, layout));
   }
 
   List<Deployment.ChainDescriptor> describeChains(ShardCounts counts) {
@@ -70,55 +58,19 @@ public final class LayoutBuilder {
   }
 
   /**
-   * Returns {@code previous}, which must be the graph's own layout, with its outlines and the
-   * states that its stages use. Earlier releases gave a stage all the descriptors of its class, and
-   * of several with one name possibly another stage's.
+   * Returns {@code previous}, which must be the graph's own layout, with the declared states that
+   * it lacks. The search of release 0.4.0 has missed some.
    */
-  public Layout correctStates() {
-    var stageStates = new StageStates(graph);
-    var statesByIndex = new TreeMap<Integer, List<StateDescriptor>>();
-    for (Stage stage : graph.getStages()) {
-      if (StageGraph.getKind(stage) == Layout.Kind.KEYED) {
-        statesByIndex.put(
-            StageGraph.findStage(stage, previous).orElseThrow(), listStates(stage, stageStates));
-      }
-    }
-    List<StateDescriptor> allUsed = statesByIndex.values().stream().flatMap(List::stream).toList();
+  public Layout addMissingStates() {
     var stages = new ArrayList<>(previous.stages());
-    statesByIndex.forEach(
-        (index, used) -> {
-          var states = new LinkedHashMap<String, StateDescriptor>();
-          for (StateDescriptor stored : stages.get(index).states()) {
-            correctState(stored, selectStates(used, stored), selectStates(allUsed, stored))
-                .ifPresent(state -> states.put(state.name(), state));
-          }
-          used.forEach(state -> states.computeIfAbsent(state.name(), _ -> backdateState(state)));
-          stages.set(index, stages.get(index).withStates(List.copyOf(states.values())));
-        });
-    return StageOutlines.addOutlines(graph, stageStates, previous, previous.withStages(stages));
-  }
-
-  /** Returns nothing if {@code stored} belongs to another stage. */
-  private Optional<StateDescriptor> correctState(
-      StateDescriptor stored, List<StateDescriptor> own, List<StateDescriptor> all) {
-    if (own.isEmpty()) {
-      return stored.isRemoved() || all.isEmpty()
-          ? Optional.of(stored.markRemoved())
-          : Optional.empty();
+    for (Stage stage : graph.getStages()) {
+      int index = StageGraph.findStage(stage, previous).orElseThrow();
+      var states = new LinkedHashMap<String, StateDescriptor>();
+      stages.get(index).states().forEach(state -> states.put(state.name(), state));
+      listStates(stage).forEach(state -> states.putIfAbsent(state.name(), backdateState(state)));
+      stages.set(index, stages.get(index).withStates(List.copyOf(states.values())));
     }
-    StateDescriptor state = selectSuccessor(stored, own);
-    Predicate<StateDescriptor> hasStoredSchema =
-        each -> each.values().getLatest().equals(stored.values().getLatest());
-    SchemaHistory values =
-        !hasStoredSchema.test(state) && all.stream().anyMatch(hasStoredSchema)
-            ? backdateState(state).values()
-            : stored.values();
-    return Optional.of(state.withHistory(values, stored.earlierKeys()));
-  }
-
-  private static List<StateDescriptor> selectStates(
-      List<StateDescriptor> states, StateDescriptor namesake) {
-    return states.stream().filter(state -> state.name().equals(namesake.name())).toList();
+    return previous.withStages(stages);
   }
 
   /** Describes a state that {@code previous} uses, and whose history is unknown. */
@@ -212,11 +164,11 @@ public final class LayoutBuilder {
         .orElse(records.getLatest());
   }
 
-  private List<StageDescriptor> describeStages(StageStates stageStates) {
+  private List<StageDescriptor> describeStages() {
     var stages =
         new ArrayList<>(previous.stages().stream().map(StageDescriptor::markRemoved).toList());
     for (Stage stage : graph.getStages()) {
-      List<StateDescriptor> states = listStates(stage, stageStates);
+      List<StateDescriptor> states = listStates(stage);
       StageGraph.findStage(stage, previous)
           .ifPresentOrElse(
               index -> stages.set(index, describeStage(stage, states, stages.get(index).states())),
@@ -274,57 +226,25 @@ public final class LayoutBuilder {
         : extended;
   }
 
-  private List<StateDescriptor> listStates(Stage stage, StageStates stageStates) {
-    return switch (stage.operation()) {
-      case Stage.KeyedProcess(TableFunction table) ->
-          List.of(
-              describeState(
-                  StageHistories.ROWS_KIND,
-                  StageHistories.ROWS_NAME,
-                  null,
-                  table.updateCodec(),
-                  null));
-      case Stage.KeyedProcess _ ->
-          Stream.concat(
-                  stageStates.streamUsed(stage).map(this::describeDescriptor),
-                  stageStates
-                      .streamUnattributed(stage)
-                      .map(descriptor -> describeDescriptor(descriptor).markUnattributed()))
-              .toList();
-      case Stage.AsyncMap _ ->
-          List.of(describeState("buffer", "calls", null, stage.inputs().getFirst().codec(), null));
-      case Stage.Combine _ ->
-          List.of(describeState("buffer", "groups", null, stage.inputs().getFirst().codec(), null));
-      default -> List.of();
-    };
+  private List<StateDescriptor> listStates(Stage stage) {
+    List<StateParts> states =
+        stage.operation() instanceof Stage.KeyedProcess(TableFunction table)
+            ? List.of(
+                new StateParts(
+                    StageHistories.ROWS_KIND,
+                    StageHistories.ROWS_NAME,
+                    null,
+                    table.updateCodec(),
+                    null))
+            : StateParts.listAll(stage);
+    return states.stream().map(this::describeState).toList();
   }
 
-  private StateDescriptor describeDescriptor(Object descriptor) {
-    return switch (descriptor) {
-      case ValueState.Descriptor<?> value ->
-          describeState("value", value.name(), null, value.codec(), value.ttl());
-      case ListState.Descriptor<?> list ->
-          describeState("list", list.name(), null, list.codec(), list.ttl());
-      case MapState.Descriptor<?, ?> map ->
-          describeState("map", map.name(), map.keyCodec(), map.valueCodec(), map.ttl());
-      case SortedMapState.Descriptor<?, ?> map ->
-          describeState("sorted", map.name(), map.keyCodec(), map.valueCodec(), null);
-      case BlobState.Descriptor<?> blobs ->
-          describeState("blob", blobs.name(), blobs.nameCodec(), Codecs.BYTES, blobs.ttl());
-      default -> throw new IllegalArgumentException(descriptor + " is not a state descriptor");
-    };
-  }
-
-  private StateDescriptor describeState(
-      String kind,
-      String name,
-      @Nullable Codec<?> keyCodec,
-      Codec<?> valueCodec,
-      @Nullable Duration ttl) {
+  private StateDescriptor describeState(StateParts state) {
     return new StateDescriptor(
-        StateDescriptor.formatName(kind, name),
-        keyCodec == null ? null : keyCodec.getSchema(),
-        SchemaHistory.EMPTY.addSchema(version, valueCodec.getSchema()),
-        ttl != null);
+        state.formatName(),
+        state.keyCodec() == null ? null : state.keyCodec().getSchema(),
+        SchemaHistory.EMPTY.addSchema(version, state.valueCodec().getSchema()),
+        state.ttl() != null);
   }
 }

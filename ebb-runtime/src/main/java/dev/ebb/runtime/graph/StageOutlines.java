@@ -14,7 +14,7 @@ final class StageOutlines {
    * Returns {@code layout}, which describes {@code graph} and its tables' copies, with its
    * outlines.
    */
-  static Layout addOutlines(StageGraph graph, StageStates states, Layout previous, Layout layout) {
+  static Layout addOutlines(StageGraph graph, Layout previous, Layout layout) {
     var outlines = new TreeMap<Integer, StageOutline>();
     for (Stage stage : graph.getStages()) {
       List<StageOutline.Input> inputs =
@@ -34,7 +34,8 @@ final class StageOutlines {
                           graph,
                           graph.getStages().get(lookup.updates().upstreamIndex()),
                           graph.getChainIndex(stage))));
-      outlines.put(index, new StageOutline(inputs, isBuffering, states.listCreatedStates(stage)));
+      outlines.put(
+          index, new StageOutline(inputs, isBuffering, List.of(), /* declaresAllStates= */ true));
     }
     return layout.withOutlines(outlines);
   }

@@ -9,16 +9,23 @@ import dev.ebb.api.state.ValueState;
 import dev.ebb.runtime.keyed.compat.QueuedTtlStates;
 import dev.ebb.runtime.keyed.compat.SlottedMap;
 import java.time.Duration;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the stored form of each of a stage's states, by its descriptor and the task's tables.
  *
+ * @param stateCheck takes the kind and the name of a state, and throws if the stage may not use it
  * @param onTableAdded runs when a state gets a table that earlier handles of it would ignore
  */
 record HandleFactory(
-    TaskState state, String stageName, BatchKeys keys, StateExpiry expiry, Runnable onTableAdded) {
+    TaskState state,
+    String stageName,
+    BatchKeys keys,
+    StateExpiry expiry,
+    BiConsumer<String, String> stateCheck,
+    Runnable onTableAdded) {
   <V> ValueState<V> createHandle(ValueState.Descriptor<V> descriptor) {
     String tableName = admitState("value", descriptor.name());
     Codec<V> codec = addTag(tableName, descriptor.codec());
@@ -146,6 +153,7 @@ record HandleFactory(
 
   /** Returns the name of the state's table. */
   private String admitState(String kind, String stateName) {
+    stateCheck.accept(kind, stateName);
     String tableName = getTableName(kind, stateName);
     state.admitState(tableName);
     return tableName;

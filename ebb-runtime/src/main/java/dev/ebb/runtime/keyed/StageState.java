@@ -10,6 +10,7 @@ import dev.ebb.api.state.ValueState;
 import dev.ebb.state.StateUnavailableException;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The state of one stage in one task, as seen by the current key. */
@@ -27,10 +28,21 @@ public final class StageState implements StatePrefetcher {
 
   private List<TaskState.Table> checkedMapTables = List.of();
 
+  /** Opens a stage that may use any state. */
   public StageState(TaskState state, String stageName, BatchKeys keys, StateExpiry expiry) {
+    this(state, stageName, keys, expiry, (_, _) -> {});
+  }
+
+  /** {@code stateCheck} takes the kind and the name of each state that is used, and may throw. */
+  public StageState(
+      TaskState state,
+      String stageName,
+      BatchKeys keys,
+      StateExpiry expiry,
+      BiConsumer<String, String> stateCheck) {
     this.state = state;
     this.keys = keys;
-    factory = new HandleFactory(state, stageName, keys, expiry, handles::clear);
+    factory = new HandleFactory(state, stageName, keys, expiry, stateCheck, handles::clear);
   }
 
   @SuppressWarnings("NullAway")

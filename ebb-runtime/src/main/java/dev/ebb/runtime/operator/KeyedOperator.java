@@ -9,6 +9,7 @@ import dev.ebb.api.state.MapState;
 import dev.ebb.api.state.SortedMapState;
 import dev.ebb.api.state.StatePrefetcher;
 import dev.ebb.api.state.ValueState;
+import dev.ebb.runtime.graph.StateCheck;
 import dev.ebb.runtime.keyed.BatchKeys;
 import dev.ebb.runtime.keyed.StageState;
 import dev.ebb.runtime.keyed.StageTimers;
@@ -65,7 +66,13 @@ sealed class KeyedOperator extends Operator
 
     store = chain.state.getStore();
     keys = chain.getKeys();
-    state = new StageState(chain.state, stage.name(), keys, Objects.requireNonNull(chain.expiry));
+    state =
+        new StageState(
+            chain.state,
+            stage.name(),
+            keys,
+            Objects.requireNonNull(chain.expiry),
+            StateCheck.createCheck(chain.topology.layout(), stage));
     timers = new StageTimers(chain.state, stage.name(), keys);
     timers.enableBuffer();
     if (chain.upgrade != null) {

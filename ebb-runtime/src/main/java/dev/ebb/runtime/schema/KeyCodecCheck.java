@@ -77,7 +77,7 @@ public final class KeyCodecCheck {
         .findFirst()
         .map(
             path ->
-                "equal keys can differ in %s; make that field transient, or normalize it in a record's constructor"
+                "equal keys can differ in %s; make that field transient and @Discardable, or normalize it in a record's constructor"
                     .formatted(path));
   }
 

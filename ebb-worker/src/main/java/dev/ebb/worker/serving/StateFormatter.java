@@ -4,9 +4,8 @@ import dev.ebb.api.codec.Codec;
 import dev.ebb.api.state.ListState;
 import dev.ebb.api.state.MapState;
 import dev.ebb.api.state.SortedMapState;
+import dev.ebb.api.state.StateDescriptor;
 import dev.ebb.api.state.ValueState;
-import dev.ebb.runtime.graph.ConstantScanner;
-import dev.ebb.runtime.graph.StateFinder;
 import dev.ebb.runtime.keyed.IterableMap;
 import dev.ebb.runtime.keyed.StageState;
 import java.time.temporal.Temporal;
@@ -21,7 +20,6 @@ import java.util.UUID;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,26 +41,12 @@ record StateFormatter(StageState state, IntConsumer onElementRead) {
       boolean hasCurrentSchema,
       Supplier<@Nullable Object> reader) {}
 
-  /**
-   * The descriptors of a stage's function.
-   *
-   * @param mentioned those that its class mentions, which may belong to other stages
-   */
-  record Descriptors(List<Object> reachable, List<Object> mentioned) {
-    /** Parses bytecode, which takes milliseconds. */
-    static Descriptors scanFunction(Object function) {
-      return new Descriptors(
-          StateFinder.findDescriptors(function), ConstantScanner.findDescriptors(function));
-    }
-  }
-
   /** Returns the states by name. */
-  Map<String, @Nullable Object> readStates(Descriptors descriptors) {
+  Map<String, @Nullable Object> readStates(List<StateDescriptor> descriptors) {
     // A read records its schema, so all candidates are classified first.
     Map<String, List<Candidate>> candidatesByName =
-        Stream.concat(
-                streamCandidates(descriptors.reachable),
-                streamCandidates(descriptors.mentioned).filter(Candidate::isUsed))
+        descriptors.stream()
+            .flatMap(descriptor -> findCandidate(descriptor).stream())
             .collect(Collectors.groupingBy(Candidate::name));
     var states = new TreeMap<String, @Nullable Object>();
     candidatesByName.forEach(
@@ -88,11 +72,7 @@ record StateFormatter(StageState state, IntConsumer onElementRead) {
         : List.copyOf(selectedByKind.values());
   }
 
-  private Stream<Candidate> streamCandidates(List<Object> descriptors) {
-    return descriptors.stream().flatMap(descriptor -> findCandidate(descriptor).stream());
-  }
-
-  private Optional<Candidate> findCandidate(Object descriptor) {
+  private Optional<Candidate> findCandidate(StateDescriptor descriptor) {
     return switch (descriptor) {
       case ValueState.Descriptor<?> value ->
           Optional.of(

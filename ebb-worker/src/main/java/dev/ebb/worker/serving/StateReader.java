@@ -2,9 +2,11 @@ package dev.ebb.worker.serving;
 
 import dev.ebb.api.KeyType;
 import dev.ebb.api.Stage;
+import dev.ebb.api.state.StateDescriptor;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.deploy.PipelineVersions;
+import dev.ebb.runtime.graph.DeclaredStates;
 import dev.ebb.runtime.graph.Topology;
 import dev.ebb.runtime.keyed.BatchKeys;
 import dev.ebb.runtime.keyed.KeyText;
@@ -47,7 +49,7 @@ public final class StateReader {
   private final PipelineVersions versions;
   private final TaskTable table;
   private final ReadBarrier barrier;
-  private final IdentityHashMap<Object, StateFormatter.Descriptors> descriptorsByFunction =
+  private final IdentityHashMap<Object, List<StateDescriptor>> descriptorsByFunction =
       new IdentityHashMap<>();
 
   private long unansweredBytes;
@@ -202,12 +204,13 @@ public final class StateReader {
         new StateFormatter(state, reservation::addElement).readStates(getDescriptors(stage)));
   }
 
-  private StateFormatter.Descriptors getDescriptors(Stage stage) {
+  /** A scan parses bytecode, which takes milliseconds. */
+  private List<StateDescriptor> getDescriptors(Stage stage) {
     return descriptorsByFunction.computeIfAbsent(
         ((Stage.KeyedProcess) stage.operation()).function(),
         function -> {
           loop.schedule(DESCRIPTOR_RETENTION, () -> descriptorsByFunction.remove(function));
-          return StateFormatter.Descriptors.scanFunction(function);
+          return DeclaredStates.of(function).listDescriptors();
         });
   }
 }

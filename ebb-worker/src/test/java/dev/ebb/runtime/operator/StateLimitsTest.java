@@ -9,8 +9,10 @@ import dev.ebb.api.KeyedProcessFunction;
 import dev.ebb.api.Pipeline;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.state.MapState;
+import dev.ebb.api.state.StateDescriptor;
 import dev.ebb.api.state.ValueState;
 import dev.ebb.runtime.keyed.StateNameBudget;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,6 +26,20 @@ class StateLimitsTest {
 
   private static final class Commands implements KeyedProcessFunction<Integer, String, String> {
     @Override
+    public List<StateDescriptor> listStates() {
+      var states = new ArrayList<StateDescriptor>(List.of(MAP));
+      for (int index = 0; index < 1000; index++) {
+        states.add(createValue("a" + index));
+        states.add(createValue("b" + index));
+      }
+      return states;
+    }
+
+    private static ValueState.Descriptor<Integer> createValue(String name) {
+      return new ValueState.Descriptor<>(name, Codecs.INT, 0);
+    }
+
+    @Override
     public void process(String word, KeyedContext<Integer, String> context) {
       String[] parts = word.split(":", 2);
       for (int index = 0; index < Integer.parseInt(parts[1]); index++) {
@@ -32,8 +48,7 @@ class StateLimitsTest {
           case "replace" -> context.getState(MAP).put(0, TEXT);
           case "catch" -> addIgnoringErrors(index, context);
           case "timer" -> context.setTimer(context.getTimeMs() + 1);
-          default ->
-              context.getState(new ValueState.Descriptor<>(parts[0] + index, Codecs.INT, 0)).set(1);
+          default -> context.getState(createValue(parts[0] + index)).set(1);
         }
       }
       context.emit(word + " " + context.getState(MAP).size());
@@ -65,6 +80,19 @@ class StateLimitsTest {
 
     assertThat(task.outputs).startsWith("add:2 2").endsWith("replace:300 2", "add:50 50");
     assertThat(listErrors(task)).singleElement().asString().contains("written over 8 MiB");
+  }
+
+  @Test
+  void undoesACallThatUsesAnUndeclaredState() {
+    SingleTask task = createTask();
+
+    task.runWords(1, "c:1", "a:1");
+
+    assertThat(task.outputs).containsExactly("a:1 0");
+    assertThat(listErrors(task))
+        .singleElement()
+        .asString()
+        .contains("stage 'run' has not declared value state 'c0'");
   }
 
   @Test
