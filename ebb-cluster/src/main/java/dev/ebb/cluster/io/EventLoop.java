@@ -92,6 +92,9 @@ public interface EventLoop extends Executor {
     return () -> {};
   }
 
+  /** Clears the calling thread's interrupt status, between two parts of offloaded work. */
+  default void clearInterrupt() {}
+
   /**
    * Returns a function, for any thread, that gives the calling thread's CPU time in nanoseconds.
    */

@@ -192,6 +192,11 @@ public final class NettyEventLoop implements GuardedLoop, AutoCloseable {
   }
 
   @Override
+  public void clearInterrupt() {
+    var _ = Thread.interrupted();
+  }
+
+  @Override
   public Supplier<StackTraceElement[]> getStackSampler() {
     return Thread.currentThread()::getStackTrace;
   }

@@ -33,7 +33,7 @@ final class OutputPort {
   private final ChainContext chain;
   private @Nullable DryRun dryRun;
 
-  /** Null unless the current block checks the records. */
+  private boolean needsEmitCheck;
   private @Nullable DryRun emitCheck;
 
   private Object[] records = NO_RECORDS;
@@ -63,6 +63,7 @@ final class OutputPort {
 
   void addPartitioner(Partitioner partitioner) {
     routers.add(partitioner);
+    needsEmitCheck |= partitioner.needsEmitCheck();
   }
 
   /** Throws if {@code record} will need its codec, and that refuses it. See {@link EmitCheck}. */
@@ -72,9 +73,11 @@ final class OutputPort {
     }
   }
 
+  /** The check is created within the first block, since a task may never run one. */
   void beginBlock() {
-    boolean needsEmitCheck = routers.stream().anyMatch(Partitioner::needsEmitCheck);
-    emitCheck = needsEmitCheck ? getDryRun() : null;
+    if (needsEmitCheck && emitCheck == null) {
+      emitCheck = getDryRun();
+    }
   }
 
   /** Announces the calls of the next batch, most of which add at most one record. */

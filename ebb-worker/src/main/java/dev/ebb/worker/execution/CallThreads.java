@@ -82,7 +82,7 @@ final class CallThreads implements Executor {
       } finally {
         busyRunnerCount.decrementAndGet();
       }
-      var _ = Thread.interrupted(); // The cancellation of one call must not reach the next.
+      loop.clearInterrupt(); // The cancellation of one call must not reach the next.
     }
     return true;
   }

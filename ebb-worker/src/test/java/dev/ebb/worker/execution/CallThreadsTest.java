@@ -7,6 +7,7 @@ import dev.ebb.cluster.system.NettyEventLoop;
 import dev.ebb.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Phaser;
 import org.junit.jupiter.api.Test;
@@ -57,15 +58,15 @@ class CallThreadsTest {
 
   @Test
   void clearsTheInterruptOfACancelledAction() {
-    var simulation = new Simulation(1);
-    var threads = new CallThreads(simulation.addMachine("worker").getLoop(), () -> {});
-    var interrupts = new ArrayList<Boolean>();
-    threads.execute(() -> Thread.currentThread().interrupt());
-    threads.execute(() -> interrupts.add(Thread.interrupted()));
+    var isInterrupted = new CompletableFuture<Boolean>();
+    try (var loop = new NettyEventLoop("test", Throwable::printStackTrace)) {
+      var threads = new CallThreads(loop, () -> {});
+      threads.execute(() -> Thread.currentThread().interrupt());
+      threads.execute(() -> isInterrupted.complete(Thread.interrupted()));
 
-    threads.startRunners();
-    simulation.runFor(Duration.ofSeconds(1));
+      loop.execute(threads::startRunners);
 
-    assertThat(interrupts).containsExactly(false);
+      assertThat(isInterrupted.join()).isFalse();
+    }
   }
 }
