@@ -37,10 +37,12 @@ export async function fetchPeriod(day) {
 }
 
 export function createInputPanel({ status, period }) {
+  const { offered_rate: offeredRate, offered_rate_age_ms: ageMs } = status.diagnosis;
+  const age = ageMs > 0 ? ` ${formatDuration(ageMs)} ago, and unknown since,` : "";
   return [
     createHeadline(formatTotal(status, status.diagnosis.admitted_rate), "records/s admitted now"),
     createCaption(
-      `about ${formatCount(status.diagnosis.offered_rate)} offered (dashed), ${formatCount(status.throttled_batches)} batches throttled`,
+      `about ${formatCount(offeredRate)} offered (dashed)${age || ","} ${formatCount(status.throttled_batches)} batches throttled`,
     ),
     createChart({
       title: "Input rate",

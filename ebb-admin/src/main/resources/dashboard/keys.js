@@ -29,7 +29,7 @@ function createKeyRow(key, indexInChain) {
     createElement("td", { class: "name", title: key.chain }, indexInChain === 0 && key.chain),
     createElement(
       "td",
-      { class: "name", title: key.key ?? "" },
+      { class: "key" },
       key.key == null ? createElement("span", { class: "muted" }, "needs the consume right") : createElement("code", {}, key.key),
     ),
     createShareCell(key.record_share, `${formatCount(key.rate)}/s`),

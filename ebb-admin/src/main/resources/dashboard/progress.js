@@ -1,25 +1,54 @@
-import { createDefinitions, createElement } from "./dom.js";
-import { formatCount, formatTotal } from "./format.js";
+import { createCaption, createDefinitions, createElement } from "./dom.js";
+import { formatCount, formatTime, formatTotal } from "./format.js";
+import { fetchJson } from "./http.js";
+
+const ERROR_LIFETIME_MS = 10_000;
+const HTTP_FORBIDDEN = 403;
+
+/** The headers "error" of the outputs' latest records. They need the right to consume, so they have a request of their own. */
+let outputErrors = [];
+let nextErrorLookupMs = 0;
+
+/** Starts a request if one is due. The next refresh of the page shows its result. */
+async function refreshOutputErrors() {
+  if (Date.now() < nextErrorLookupMs) {
+    return;
+  }
+  nextErrorLookupMs = Infinity;
+  try {
+    outputErrors = await fetchJson("output-errors");
+  } catch (failure) {
+    if (failure.statusCode === HTTP_FORBIDDEN) {
+      return;
+    }
+  }
+  nextErrorLookupMs = Date.now() + ERROR_LIFETIME_MS;
+}
 
 const createRows = (status, rows) => [
   rows.length > 0 ? createDefinitions(rows) : createElement("p", { class: "muted" }, status.is_ready ? "none" : "no data"),
 ];
 
 export function createOutputList({ status }) {
-  return createRows(
-    status,
-    Object.entries(status.outputs).map(([topic, { rate, records }]) => [
-      topic,
-      `${formatTotal(status, rate)} records/s, ${formatTotal(status, records)} in all`,
-    ]),
-  );
+  refreshOutputErrors();
+  return [
+    ...createRows(
+      status,
+      Object.entries(status.outputs).map(([topic, { rate, records }]) => [
+        topic,
+        `${formatTotal(status, rate)} records/s, ${formatTotal(status, records)} in all`,
+      ]),
+    ),
+    ...outputErrors.map(({ topic, time_ms: timeMs, error }) => createCaption(`${topic}, ${formatTime(timeMs)}: ${error}`)),
+  ];
 }
 
-function describeConnector({ state, lag_records: lagRecords, error }) {
+function describeConnector({ state, lag_records: lagRecords, skipped_records: skippedRecords, error }) {
   if (error) {
     return createElement("span", { class: state === "retrying" ? "warning" : "bad" }, `${state}: ${error}`);
   }
-  return state === "running" ? `running, ${formatCount(lagRecords)} records behind` : state;
+  const progress = state === "running" ? `running, ${formatCount(lagRecords)} records behind` : state;
+  return skippedRecords > 0 ? `${progress}, ${formatCount(skippedRecords)} skipped` : progress;
 }
 
 export function createSourceList({ status }) {

@@ -1,12 +1,15 @@
 import { createDefinitions, createElement, createHeadline } from "./dom.js";
-import { formatCount, formatPercent } from "./format.js";
+import { formatCount, formatDuration, formatPercent } from "./format.js";
 
 const MAX_LISTED_MIGRATIONS = 6;
+const MIN_SHOWN_AGE_MS = 2000;
+
+const describeAge = (ageMs) => (ageMs < MIN_SHOWN_AGE_MS ? "now" : `${formatDuration(ageMs)} ago`);
 
 export function createPlanSummary({ status: { plan } }) {
   const explanation = plan?.explanation;
   return [
-    createElement("p", {}, plan?.reason),
+    createElement("p", {}, plan?.reason, plan && createElement("span", { class: "muted" }, ` · ${describeAge(plan.reason_age_ms)}`)),
     createDefinitions([
       ["Planned for", explanation?.planned_rate && `${formatCount(explanation.planned_rate)} records/s`],
       ["Bottleneck", explanation?.bottleneck],

@@ -156,7 +156,16 @@ public record ClusterStatus(
     }
   }
 
-  /** The planner's latest decision. */
+  /**
+   * The planner's latest decision.
+   *
+   * @param reasonAgeMs the time since the reason has changed. That of a scaling stays until the
+   *     next.
+   */
   public record PlanSummary(
-      int workerCount, String reason, double flushIntervalMs, @Nullable Explanation explanation) {}
+      int workerCount,
+      String reason,
+      long reasonAgeMs,
+      double flushIntervalMs,
+      @Nullable Explanation explanation) {}
 }

@@ -18,8 +18,10 @@ import dev.ebb.coordinator.history.RecoveryReport;
 import dev.ebb.coordinator.history.StoreHandover;
 import dev.ebb.coordinator.state.ClusterState;
 import dev.ebb.coordinator.timeline.History;
+import dev.ebb.coordinator.timeline.LeaderAbsence;
 import dev.ebb.coordinator.timeline.ObservedFailures;
 import dev.ebb.planner.CapacityEstimate;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -50,6 +52,7 @@ public final class Coordinator implements AutoCloseable {
   private final LeadershipHandover handover;
   private final StoreHandover storeHandover;
   private final ObservedFailures observedFailures;
+  private final LeaderAbsence leaderAbsence;
   private ClusterState state = new ClusterState();
   private Leadership leadership = Leadership.UNKNOWN;
   private @Nullable NodeId previousLeader;
@@ -74,6 +77,7 @@ public final class Coordinator implements AutoCloseable {
         new ControlServer(loop, environment.network(), consensus::getMembers, this::onSubscription);
     this.usage = new UsageMeter(loop);
     this.observedFailures = new ObservedFailures(loop);
+    this.leaderAbsence = new LeaderAbsence(loop, this::hasServingLeader);
     this.handover = new LeadershipHandover(loop, consensus);
     this.storeHandover = new StoreHandover(loop, consensus);
   }
@@ -231,6 +235,7 @@ public final class Coordinator implements AutoCloseable {
         () -> {
           isClosed = true;
           stopLeading();
+          leaderAbsence.close();
           server.close();
         });
     consensus.close();
@@ -316,8 +321,18 @@ public final class Coordinator implements AutoCloseable {
               Objects.requireNonNull(leadership.leader()),
               previousLeader,
               observedFailures.takeFailures());
+      Optional<Duration> outage = leaderAbsence.takeOutage();
+      if (previousLeader != null && outage.isPresent()) {
+        leader
+            .getMonitor()
+            .recordLostQuorum(Objects.requireNonNull(leadership.leader()), outage.get());
+      }
       server.startServing(leader.getSessions());
     }
+  }
+
+  private boolean hasServingLeader() {
+    return leadership.isLocal() ? leader != null : leadership.leader() != null;
   }
 
   private void deploy(Proposer termProposer, Optional<byte[]> migratedSnapshot) {

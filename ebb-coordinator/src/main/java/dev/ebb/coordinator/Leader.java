@@ -80,6 +80,10 @@ final class Leader implements Sessions.WorkerListener, AutoCloseable {
   private ControlMessage.DeploymentChange announced;
   private PlannerRunner planner;
   private Plan plan;
+
+  /** When the plan has got its present reason. */
+  private long reasonNanos;
+
   private boolean isPlanning;
   private boolean isPlanOutdated;
   private boolean isClosed;
@@ -161,6 +165,7 @@ final class Leader implements Sessions.WorkerListener, AutoCloseable {
                 fencer.findReason(fenced).or(() -> detector.getProblems().findDiskProblem(fenced)),
             config);
     plan = createPlanner().plan(loop.getNanoTime(), createSnapshot(), createPolicy());
+    reasonNanos = loop.getNanoTime();
     timers =
         List.of(
             loop.schedulePeriodically(Monitor.SAMPLE_INTERVAL, this::evictSlowWorker),
@@ -244,7 +249,8 @@ final class Leader implements Sessions.WorkerListener, AutoCloseable {
         connectors.listConnectors(includesKeys),
         monitor.createDiagnosis(includesKeys),
         monitor::isStarting,
-        plan);
+        plan,
+        Duration.ofNanos(loop.getNanoTime() - reasonNanos).toMillis());
   }
 
   @Override
@@ -413,6 +419,7 @@ final class Leader implements Sessions.WorkerListener, AutoCloseable {
       return;
     }
     isPlanning = false;
+    reasonNanos = newPlan.reason().equals(plan.reason()) ? reasonNanos : loop.getNanoTime();
     plan = newPlan;
     scaler.adoptPlan(plan);
     recovery.assignTasks(

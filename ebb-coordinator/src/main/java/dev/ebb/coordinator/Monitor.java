@@ -16,6 +16,7 @@ import dev.ebb.cluster.metadata.Command;
 import dev.ebb.cluster.metadata.Deployment;
 import dev.ebb.cluster.metadata.Deployment.ChainDescriptor;
 import dev.ebb.cluster.metadata.Member;
+import dev.ebb.cluster.metadata.Ownership;
 import dev.ebb.coordinator.diagnosis.Diagnosis;
 import dev.ebb.coordinator.diagnosis.Diagnostician;
 import dev.ebb.coordinator.latency.LateWindow;
@@ -60,6 +61,7 @@ final class Monitor {
   private final EventRecorder events;
   private final Sampler sampler;
   private final Diagnostician diagnostician;
+  private final long startMs;
 
   /** The nodes that were allocated again under the id of a fenced member, and have not joined. */
   private final Set<NodeId> startingNodes = new HashSet<>();
@@ -82,6 +84,7 @@ final class Monitor {
       Function<Incarnation, Optional<String>> fencingReasons,
       CoordinatorConfig config) {
     loop = environment.loop();
+    startMs = loop.getWallTimeMs();
     this.state = state;
     this.reports = reports;
     this.migrations = migrations;
@@ -141,7 +144,13 @@ final class Monitor {
 
   private void recordFailure(Incarnation failed) {
     diagnostician.addFailure(failed.node(), loop.getWallTimeMs());
-    if (state.getOwnerships().getRecords().stream().anyMatch(task -> failed.equals(task.owner()))) {
+    List<TaskId> tasks =
+        state.getOwnerships().getRecords().stream()
+            .filter(task -> failed.equals(task.owner()))
+            .map(Ownership::task)
+            .toList();
+    diagnostician.addFailedTasks(tasks, startMs);
+    if (!tasks.isEmpty()) {
       lateWindows.addFailure(failed.node());
     } else {
       lateWindows.addReplicaFailure(failed.node());
@@ -207,6 +216,12 @@ final class Monitor {
       @Nullable NodeId previousLeader,
       List<ObservedFailures.Failure> observedFailures) {
     events.recordElection(leader, previousLeader, observedFailures);
+  }
+
+  /** Reports that {@code leader} has found no leader for {@code duration} before its election. */
+  void recordLostQuorum(NodeId leader, Duration duration) {
+    events.recordLostQuorum(leader, duration);
+    lateWindows.addLostQuorum(leader);
   }
 
   CompletableFuture<History> readHistory(long startMs, long endMs) {

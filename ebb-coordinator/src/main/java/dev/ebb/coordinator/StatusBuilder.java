@@ -59,7 +59,8 @@ final class StatusBuilder {
       List<ConnectorStatus> connectors,
       Diagnosis diagnosis,
       Predicate<NodeId> isStarting,
-      Plan plan) {}
+      Plan plan,
+      long reasonAgeMs) {}
 
   private StatusBuilder(ClusterState state, @Nullable NodeId leader, @Nullable LeaderView view) {
     this.state = state;
@@ -126,7 +127,7 @@ final class StatusBuilder {
         view == null ? Diagnosis.EMPTY : view.diagnosis(),
         // A follower's waits decide its readiness, so they must concern only itself.
         view == null ? consensusWaits : listWaits(view.includesKeys()),
-        view == null ? null : summarizePlan(view.plan(), view.diagnosis()));
+        view == null ? null : summarizePlan(view));
   }
 
   private List<String> listWaits(boolean includesKeys) {
@@ -263,10 +264,12 @@ final class StatusBuilder {
         : plan.reason();
   }
 
-  private static ClusterStatus.PlanSummary summarizePlan(Plan plan, Diagnosis diagnosis) {
+  private static ClusterStatus.PlanSummary summarizePlan(LeaderView view) {
+    Plan plan = view.plan();
     return new ClusterStatus.PlanSummary(
         plan.workerCount(),
-        describeReason(plan, diagnosis),
+        describeReason(plan, view.diagnosis()),
+        view.diagnosis().keyLimit() != null ? 0 : view.reasonAgeMs(),
         plan.flushInterval().toNanos() / 1e6,
         plan.explanation());
   }

@@ -42,6 +42,14 @@ public final class JarLoader implements LoadedPipeline.Loader {
     }
   }
 
+  /**
+   * Returns the type of the class loaders of running pipelines, by which a profile knows their
+   * code.
+   */
+  public static Class<? extends ClassLoader> getClassLoaderType() {
+    return RewritingClassLoader.class;
+  }
+
   @Override
   public LoadedPipeline loadPipeline(Deployment deployment) throws IOException {
     Path jar =

@@ -219,6 +219,28 @@ class OperationsIT {
   }
 
   @Test
+  void showsAWholeKeyTheAgeOfAReasonAndTheErrorsOfAnOutput() throws Exception {
+    String key = "https://example.com/" + "a".repeat(300) + "/end";
+    String overview =
+        cluster
+            .fetchText(1, "/overview")
+            .replaceAll(
+                "\"hot_keys\":\\[[^]]*]", "\"hot_keys\":[" + HOT_KEY.replace(MARKUP, key) + "]")
+            .replaceAll("(\"reason_age_ms\":)\\d+", "$1120000");
+    String errors = "[{\"topic\":\"rejected\",\"time_ms\":1,\"error\":\"" + MARKUP + "\"}]";
+    String script =
+        """
+        const cell = await waitFor(() => document.querySelector("#hot-keys td.key"));
+        document.body.dataset.isCut = cell.scrollWidth > cell.clientWidth;
+        """;
+
+    assertThat(renderWithResponses(Map.of("/overview", overview, "/output-errors", errors), script))
+        .contains(key, "data-is-cut=\"false\"")
+        .containsPattern("· 2 ?m[^<]* ago")
+        .containsPattern("rejected, [^<]*: &lt;img src=x");
+  }
+
+  @Test
   void removesAnEarlierProfileWhenAnotherIsRequested() throws Exception {
     String profile =
         """

@@ -264,6 +264,7 @@ class SecurityIT {
     "POST, /drain, admin",
     "POST, /profile, admin",
     "GET, /dead-letter-examples, consumer",
+    "GET, /output-errors, consumer",
     "GET, /backup/cluster, admin",
     "POST, /backup/steps, admin"
   })

@@ -17,6 +17,10 @@ final class DiagnosisMetrics {
         "offered_records_per_second",
         "The rate at which producers create records.",
         diagnosis.offeredRate());
+    text.add(
+        "offered_rate_age_seconds",
+        "How long ago producers with a backlog had the offered rate.",
+        diagnosis.offeredRateAgeMs() / 1e3);
     Long delayMs = diagnosis.delayMs();
     text.add(
         "delay_seconds",

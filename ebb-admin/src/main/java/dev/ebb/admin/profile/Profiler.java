@@ -1,8 +1,8 @@
 package dev.ebb.admin.profile;
 
+import dev.ebb.deploy.JarLoader;
 import java.io.IOException;
 import java.lang.reflect.AccessFlag;
-import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -83,11 +83,11 @@ final class Profiler {
             .toList();
   }
 
-  /** The JDK and the engine come from the built-in loaders, which are of other classes. */
+  /** A connector's plugin has another type of loader, and counts for the engine. */
   private static boolean isOwn(RecordedMethod method) {
     RecordedClassLoader loader = method.getType().getClassLoader();
     return loader != null
         && loader.getType() != null
-        && loader.getType().getName().equals(URLClassLoader.class.getName());
+        && loader.getType().getName().equals(JarLoader.getClassLoaderType().getName());
   }
 }

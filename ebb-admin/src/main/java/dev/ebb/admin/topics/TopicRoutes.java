@@ -121,6 +121,11 @@ public final class TopicRoutes {
             DeadLetterExamples.PATH,
             Right.CONSUME,
             _ -> Response.createJson(examples.findExamples())),
+        createRoute(
+            "GET",
+            OutputErrors.PATH,
+            Right.CONSUME,
+            _ -> Response.createJson(OutputErrors.findExamples(client))),
         createRoute("POST", "/reads/*", Right.CONSUME, reads::readRecords),
         createRoute("GET", "/topics", Right.MONITOR, _ -> topics.listTopics()),
         createRoute("POST", "/topic-settings/*", Right.ADMINISTER, topics::configureTopic),

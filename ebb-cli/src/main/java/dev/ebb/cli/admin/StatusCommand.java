@@ -69,10 +69,12 @@ public final class StatusCommand implements Callable<Integer> {
         status.workers(),
         status.fixedWorkerCount() == null ? "" : " (fixed at " + status.fixedWorkerCount() + ")",
         status.workerSeconds());
+    long ageMs = status.diagnosis().offeredRateAgeMs();
     System.out.printf(
-        "input       %s admitted, about %,.0f offered, %,d throttled batches%n",
+        "input       %s admitted, about %,.0f offered%s, %,d throttled batches%n",
         formatTotal(status, Math.round(status.diagnosis().admittedRate()), "records/s"),
         status.diagnosis().offeredRate(),
+        ageMs > 0 ? " %,d s ago".formatted(ageMs / 1000) : "",
         status.throttledBatches());
     System.out.printf("latency     %s%n", describeDelay(status.diagnosis()));
     System.out.printf(

@@ -35,7 +35,8 @@ class PlanFormatterTest {
             List.of(worker));
 
     String text =
-        PlanFormatter.formatPlan(new ClusterStatus.PlanSummary(5, "the reason", 34, explanation));
+        PlanFormatter.formatPlan(
+            new ClusterStatus.PlanSummary(5, "the reason", 0, 34, explanation));
 
     assertThat(text)
         .contains(

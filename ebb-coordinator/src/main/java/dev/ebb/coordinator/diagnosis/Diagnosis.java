@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param offeredRate the rate at which producers created the latest admitted records; it exceeds
  *     the admitted rate while they are throttled
+ * @param offeredRateAgeMs how long ago the producers had that rate. Their later records are unknown
+ *     while they have a backlog.
  * @param delayMs what clients see now: the p99 of the latest outputs with the waits of clients, or
  *     the age of {@code oldestRecord} if that is higher; null if there is neither
  * @param oldestRecord null unless a record has waited for longer than the latency limit
@@ -19,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Diagnosis(
     double offeredRate,
+    long offeredRateAgeMs,
     double admittedRate,
     @Nullable Long delayMs,
     @Nullable WaitingRecord oldestRecord,
@@ -27,7 +30,7 @@ public record Diagnosis(
     @Nullable String keyLimit,
     List<DeadLetterGroup> deadLetterGroups) {
   public static final Diagnosis EMPTY =
-      new Diagnosis(0, 0, null, null, List.of(), List.of(), null, List.of());
+      new Diagnosis(0, 0, 0, null, null, List.of(), List.of(), null, List.of());
 
   /** A record whose outputs have not left yet, and a phrase for where it waits. */
   public record WaitingRecord(long ageMs, String location) {}

@@ -15,6 +15,7 @@ import dev.ebb.coordinator.diagnosis.Diagnosis.WaitingRecord;
 import dev.ebb.coordinator.latency.LateWindows;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -41,6 +42,9 @@ public final class Diagnostician {
 
   /** Until when producers may wait for each failed node. */
   private final Map<NodeId, Long> failureEndsMs = new TreeMap<>();
+
+  /** Until a task's first input, or the end of the failure. */
+  private final Map<TaskId, Long> failureTimesByUnseenTask = new TreeMap<>();
 
   private long admissionTimeMs;
   private long disconnectionTimeMs;
@@ -70,6 +74,10 @@ public final class Diagnostician {
             .computeIfAbsent(
                 task.task(), _ -> new InputProgress(nowMs - report.intervalNanos() / 1_000_000))
             .addReport(task, throttlingTasks.contains(task.task()), mayBlockProducers, nowMs);
+        if (task.ingressRecords() > 0 || failureEndsMs.isEmpty()) {
+          failureTimesByUnseenTask.remove(task.task());
+        }
+        inferInput(task.task(), nowMs);
       }
     }
     for (TaskId task : report.traces().disconnectedTasks()) {
@@ -81,6 +89,15 @@ public final class Diagnostician {
   /** Reports that {@code node} has failed, which its clients may notice only at their timeout. */
   public void addFailure(NodeId node, long nowMs) {
     failureEndsMs.put(node, nowMs + InputProgress.PRODUCER_TIMEOUT_MS);
+  }
+
+  /**
+   * Reports that the owner of {@code tasks} has been silent since {@code startMs} at the latest.
+   */
+  public void addFailedTasks(List<TaskId> tasks, long startMs) {
+    tasks.stream()
+        .filter(task -> !progressByTask.containsKey(task))
+        .forEach(task -> failureTimesByUnseenTask.put(task, startMs));
   }
 
   /** Reports that a node has joined, so that it answers its clients again. */
@@ -173,6 +190,7 @@ public final class Diagnostician {
     }
     return new Diagnosis(
         estimateOfferedRate(nowMs),
+        computeOfferedRateAgeMs(nowMs),
         reports.values().stream()
             .mapToDouble(
                 each -> each.computeChainRate(_ -> true, RecentReports.ChainTotals::ingressRecords))
@@ -187,6 +205,46 @@ public final class Diagnostician {
             .map(Diagnostician::describeLimit)
             .orElse(null),
         listDeadLetterGroups(counters));
+  }
+
+  /** Weights each task's lag by its share of the rate. */
+  private long computeOfferedRateAgeMs(long nowMs) {
+    double rate = estimateOfferedRate(nowMs);
+    return rate == 0
+        ? 0
+        : Math.round(
+            progressByTask.values().stream()
+                    .mapToDouble(each -> each.estimateOfferedRate(nowMs) * each.getLagMs(nowMs))
+                    .sum()
+                / rate);
+  }
+
+  /**
+   * A task whose owner has failed before it has reported to this leader has no known input. If most
+   * other tasks of its chain have steady input, its own waits in a producer.
+   */
+  private void inferInput(TaskId task, long nowMs) {
+    Long failureMs = failureTimesByUnseenTask.get(task);
+    if (failureMs == null) {
+      return;
+    }
+    List<InputProgress> others =
+        progressByTask.entrySet().stream()
+            .filter(
+                entry ->
+                    entry.getKey().chain() == task.chain()
+                        && !failureTimesByUnseenTask.containsKey(entry.getKey()))
+            .map(Map.Entry::getValue)
+            .toList();
+    double[] rates =
+        others.stream()
+            .filter(each -> each.isAdmitting(nowMs))
+            .mapToDouble(each -> each.estimateOfferedRate(nowMs))
+            .toArray();
+    if (2 * rates.length > others.size()) {
+      Objects.requireNonNull(progressByTask.get(task))
+          .assumeSteadyInput(failureMs, Arrays.stream(rates).average().orElseThrow());
+    }
   }
 
   private Map<NodeId, RecentReports> getCurrentReports(long nowMs) {

@@ -83,6 +83,22 @@ final class InputProgress {
     hasDisconnected = true;
   }
 
+  /** Takes the task for one that had {@code rate} until {@code endMs}, unless it has had input. */
+  void assumeSteadyInput(long endMs, double rate) {
+    if (admissionTimeMs == 0) {
+      admissionTimeMs = endMs;
+      admittedUntilMs = endMs;
+      activeReportCount = STEADY_REPORT_COUNT;
+      pause = null;
+      offeredRate = new OfferedRate();
+      offeredRate.addRecords(Math.round(rate), /* durationMs= */ 1000, /* mayBeBlocked= */ false);
+    }
+  }
+
+  boolean isAdmitting(long nowMs) {
+    return hasSteadyInput() && nowMs - admissionTimeMs <= REPORT_TIMEOUT_MS;
+  }
+
   /** Returns whether the task had steady input until its reports ceased. */
   boolean isInterrupted(long nowMs) {
     return hasSteadyInput() && isReportOverdue(nowMs);

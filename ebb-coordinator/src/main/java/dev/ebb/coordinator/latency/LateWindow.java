@@ -50,6 +50,11 @@ public record LateWindow(
             ADVICE_BY_CAUSE.getOrDefault(cause, ""));
   }
 
+  LateWindow withCause(int causingNode, String newCause) {
+    return new LateWindow(
+        endTimeMs, latencyP99Ms, longestWait, causingNode, newCause, waitsMs, stallsMs);
+  }
+
   /** Lists the positive times, the longest first. */
   private static String describeTimes(String label, Map<String, Long> timesMs) {
     String times =

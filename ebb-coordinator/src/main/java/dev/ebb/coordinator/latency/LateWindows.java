@@ -32,6 +32,7 @@ public final class LateWindows {
   private static final long WINDOW_MS = 10_000;
   private static final int MAX_RETAINED_COUNT = 12;
   private static final String FAILOVER = "failover";
+  private static final String LOST_QUORUM = "lost_quorum";
 
   /** The clients of a moved partition take up to this long to reach its next owner. */
   private static final long MAX_REDIRECT_MS = 2000;
@@ -58,6 +59,7 @@ public final class LateWindows {
   private long longestDelayStartMs;
   private @Nullable Failover ownerFailover;
   private @Nullable Failover replicaFailover;
+  private @Nullable Failover quorumLoss;
 
   /** The p99 of the latest window that no failure explains, or 0 if that was on time. */
   private long previousDelayMs;
@@ -92,6 +94,11 @@ public final class LateWindows {
     replicaFailover = new Failover(node, timeMs, lastingDelayMs, limitMs);
   }
 
+  /** Reports that the coordinators had no quorum until {@code leader} was elected. */
+  public void addLostQuorum(NodeId leader) {
+    quorumLoss = new Failover(leader, timeMs, lastingDelayMs, limitMs);
+  }
+
   /** Reports how long records have waited outside the workers, where no trace follows them. */
   public void addAdmissionLag(long p99Ms) {
     admissionLagMs = Math.max(admissionLagMs, p99Ms);
@@ -101,7 +108,8 @@ public final class LateWindows {
   /** Reports the delay that clients see now, which shows when a failover has ended. */
   public void addDelay(long delayMs, BooleanSupplier areAllTasksRunning, long nowMs) {
     timeMs = nowMs;
-    Stream.concat(Stream.ofNullable(ownerFailover), Stream.ofNullable(replicaFailover))
+    Stream.of(ownerFailover, replicaFailover, quorumLoss)
+        .<Failover>flatMap(Stream::ofNullable)
         .forEach(failover -> failover.addDelay(delayMs, areAllTasksRunning, nowMs));
   }
 
@@ -131,10 +139,10 @@ public final class LateWindows {
     if (nowMs / WINDOW_MS == windowIndex) {
       return Optional.empty();
     }
-    Optional<LateWindow> window = diagnoseWindow();
+    Optional<LateWindow> window = diagnoseWindow().map(this::blameLostQuorum);
     window.ifPresent(this::retainWindow);
     windowIndex = nowMs / WINDOW_MS;
-    if (window.filter(late -> late.cause().equals(FAILOVER)).isEmpty()) {
+    if (window.filter(late -> Set.of(FAILOVER, LOST_QUORUM).contains(late.cause())).isEmpty()) {
       long delayMs = window.map(LateWindow::latencyP99Ms).orElse(0L);
       lastingDelayMs = Math.min(previousDelayMs, delayMs);
       previousDelayMs = delayMs;
@@ -166,6 +174,12 @@ public final class LateWindows {
     return failover != null && failover.explainsDelay(longestDelayStartMs)
         ? failover.getNode()
         : null;
+  }
+
+  /** The stalls and failovers that follow such an outage are its effects. */
+  private LateWindow blameLostQuorum(LateWindow window) {
+    NodeId leader = findFailedNode(quorumLoss);
+    return leader == null ? window : window.withCause(leader.value(), LOST_QUORUM);
   }
 
   private void retainWindow(LateWindow window) {

@@ -91,6 +91,15 @@ public final class EventRecorder {
             + (previousLeader == null ? " after its start" : ", following " + previousLeader));
   }
 
+  public void recordLostQuorum(NodeId leader, Duration duration) {
+    recordEvent(
+        new Event(
+            loop.getWallTimeMs(),
+            Event.FAILURE,
+            "the coordinators had no quorum for about %d s, as far as %s has seen"
+                .formatted(duration.toSeconds(), leader)));
+  }
+
   /** Records the end of a failure or of a restart of the whole cluster. Call it periodically. */
   public void recordProgress(
       Predicate<Incarnation> isConnected, BooleanSupplier areAllTasksRunning) {

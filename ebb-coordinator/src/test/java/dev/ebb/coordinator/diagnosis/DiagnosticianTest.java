@@ -46,7 +46,27 @@ class DiagnosticianTest {
 
     Diagnosis diagnosis = diagnose(false);
     assertThat(diagnosis.offeredRate()).isCloseTo(2500, within(400.0));
+    assertThat(diagnosis.offeredRateAgeMs()).isEqualTo(34_000);
     assertThat(diagnosis.delayMs()).isEqualTo(34_000);
+  }
+
+  /** The earlier leader has failed together with the owner of the second task. */
+  @Test
+  void countsTheWaitForATaskThatHasNeverReportedInput() {
+    var failedTask = new TaskId(0, 1);
+    diagnostician.addFailure(new NodeId(2), nowMs);
+    diagnostician.addFailedTasks(List.of(failedTask), nowMs);
+    for (int second = 0; second < 10; second++) {
+      addReport(400, nowMs + 1000);
+      addReport(new NodeId(3), failedTask, 0, 0);
+    }
+    assertThat(diagnose(false).delayMs()).isEqualTo(10_000);
+    assertThat(diagnose(false).offeredRate()).isCloseTo(800, within(40.0));
+
+    addReport(400, nowMs + 1000);
+    addReport(new NodeId(3), failedTask, 4400, nowMs);
+    assertThat(diagnose(false).delayMs()).isNull();
+    assertThat(diagnose(false).offeredRateAgeMs()).isZero();
   }
 
   @Test
@@ -313,9 +333,14 @@ class DiagnosticianTest {
   /** Adds the next second, in which the task has executed for 0.9 s. */
   private void addReport(long recordCount, long timestampMs, TaskDiagnostics... diagnostics) {
     nowMs += 1000;
+    addReport(new NodeId(1), TASK, recordCount, timestampMs, diagnostics);
+  }
+
+  private void addReport(
+      NodeId node, TaskId id, long recordCount, long timestampMs, TaskDiagnostics... diagnostics) {
     var task =
         new TaskReport(
-            TASK,
+            id,
             TaskReport.Phase.RUNNING,
             "",
             recordCount,
@@ -333,7 +358,7 @@ class DiagnosticianTest {
         new TraceReport(
             List.of(), Map.of(), Map.of(), Map.of(), List.of(diagnostics), disconnectedTasks);
     diagnostician.addReport(
-        new NodeId(1),
+        node,
         new WorkerReport(
             SECOND_NANOS,
             1,

@@ -88,6 +88,15 @@ class LateWindowsTest {
   }
 
   @Test
+  void namesALostQuorumAndNotTheFailoverThatFollowsIt() {
+    windows.addLostQuorum(HEALTHY);
+    windows.addFailure(FAULTY);
+    reportTrace(50, new Span(WaitKind.PRODUCER, OTHER, OTHER, 30_000));
+
+    assertThat(endWindow()).contains("producer on node-1, cause lost_quorum;");
+  }
+
+  @Test
   void listsALateWindowWithoutTraces() {
     windows.advanceTime(10_000);
     var latencies = List.of(new WorkerReport.LatencyCount(6000, 1000));

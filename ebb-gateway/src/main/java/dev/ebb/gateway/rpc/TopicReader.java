@@ -5,6 +5,7 @@ import dev.ebb.gateway.batch.BatchEncoder;
 import dev.ebb.gateway.rpc.RpcException.Kind;
 import dev.ebb.gateway.rpc.RpcMessage.Body;
 import dev.ebb.worker.topic.FetchResult;
+import dev.ebb.worker.topic.OutputReader;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -14,6 +15,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Reads one page of an output topic. It asks all partitions for their ends at once, but fetches
@@ -104,6 +106,29 @@ public final class TopicReader {
               .formatted(reader.offsets.indexOf(EARLIEST_OFFSET)));
     }
     return reader.offsets;
+  }
+
+  /** Returns the last record of up to {@code maxCount} available partitions that have one. */
+  public static List<Message> sampleLastRecords(
+      TopicClient client, RpcMessage.Topic topic, int maxCount) {
+    var reader =
+        new TopicReader(
+            client, topic, Collections.nCopies(topic.partitions().size(), EARLIEST_OFFSET));
+    reader.queryPartitions();
+    return reader.endOffsets.entrySet().stream()
+        .filter(end -> end.getValue() > reader.offsets.get(end.getKey()))
+        .limit(maxCount)
+        .map(
+            end ->
+                new RpcMessage.Fetch(
+                    topic.getName(), end.getKey(), end.getValue() - 1, OutputReader.SAMPLE_BYTES))
+        .map(request -> client.send(topic, request.partition(), request).join())
+        .flatMap(
+            answer ->
+                answer instanceof RpcMessage.Fetched(FetchResult.Records fetched)
+                    ? fetched.messages().stream()
+                    : Stream.empty())
+        .toList();
   }
 
   private void findEndOffsets() {

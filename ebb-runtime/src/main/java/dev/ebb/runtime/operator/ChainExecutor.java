@@ -45,6 +45,9 @@ public final class ChainExecutor {
   /** Enough records to overlap many reads, and few enough to stay in the CPU's cache. */
   public static final int BATCH_SIZE = 256;
 
+  /** Long keys, such as URLs, often differ only near their end. */
+  private static final int MAX_HOT_KEY_LENGTH = 2000;
+
   private final ChainContext chain;
   private final Operator[] operators;
   private final Map<Integer, Operator> operatorsByStage;
@@ -574,7 +577,7 @@ public final class ChainExecutor {
 
   /** Returns the start of the text form of a key of this chain. */
   public String describeKey(Object key) {
-    return UserCode.truncateText(Objects.requireNonNull(chain.formatKey(key)), Call.MAX_KEY_LENGTH);
+    return UserCode.truncateText(Objects.requireNonNull(chain.formatKey(key)), MAX_HOT_KEY_LENGTH);
   }
 
   public List<TaskProgress.Source> describeSources(long nowMs) {

@@ -196,7 +196,7 @@ public final class WorkerTopicService extends RoutingTopicService implements Aut
         },
         output -> {
           FetchResult result = readRecords(output, offset, maxBytes);
-          if (result instanceof FetchResult.Records records) {
+          if (result instanceof FetchResult.Records records && maxBytes > SAMPLE_BYTES) {
             tracer.onFetch(
                 topic.name(),
                 getTaskId(topic, partition),

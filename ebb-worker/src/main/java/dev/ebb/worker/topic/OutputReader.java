@@ -7,6 +7,9 @@ import java.util.function.LongConsumer;
 
 /** Reads the partitions of output topics. Calls and callbacks are on the worker's loop. */
 public interface OutputReader {
+  /** A fetch of this size reads one record as a sample, and does not count as a consumer's. */
+  int SAMPLE_BYTES = 1;
+
   /**
    * Reads a partition of an output topic from {@code offset}: about {@code maxBytes}, but at least
    * one record if there is any. If {@code offset} is in a gap, the records are those after it. It
@@ -36,7 +39,7 @@ public interface OutputReader {
         topic,
         partition,
         offset,
-        1,
+        SAMPLE_BYTES,
         result -> {
           if (result instanceof FetchResult.Records fetched) {
             callback.accept(Math.max(0, fetched.endOffset() - fetched.baseOffset()));

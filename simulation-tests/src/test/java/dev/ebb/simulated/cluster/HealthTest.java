@@ -8,13 +8,17 @@ import dev.ebb.coordinator.Health;
 import dev.ebb.coordinator.latency.LateWindow;
 import dev.ebb.coordinator.timeline.Event;
 import dev.ebb.simulated.client.SimulatedClient;
+import dev.ebb.simulated.fault.Faults;
 import dev.ebb.simulated.workload.HashChainWorkload;
 import dev.ebb.simulation.Machine;
 import dev.ebb.simulation.Simulation;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What the status and the history say about faults. */
 class HealthTest {
@@ -53,6 +57,21 @@ class HealthTest {
     assertThat(cluster.findStatus().orElseThrow().waits())
         .anyMatch(
             wait -> wait.matches("node-\\d+ waits for the object store.*upload has failed.*"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 0", "2, 1", "3, 1"})
+  void recordsALostQuorumButNoElection(int pausedCount, int expectedCount) {
+    SimulatedNode leader = cluster.getLeader();
+    cluster.listNodes(SimulatedNode::isCoordinator).stream()
+        .sorted(Comparator.comparing(node -> !node.equals(leader)))
+        .limit(pausedCount)
+        .forEach(node -> new Faults(cluster).pauseNode(node, Duration.ofSeconds(30)));
+    simulation.runFor(Duration.ofSeconds(60));
+
+    assertThat(readEvents())
+        .filteredOn(event -> event.description().matches(".* no quorum for about 3\\d s.*"))
+        .hasSize(expectedCount);
   }
 
   @Test
