@@ -1,11 +1,8 @@
-# A rebuilt registry's ids are read with the old schemas (open)
+# A rebuilt registry's ids were read with the old schemas
 
 - **Found by** a check of the code against the registry's documented API.
-- **Symptom.** A registry that has lost its data assigns its ids from 1 again. Inputs are then read with the wrong schema, and outputs have a wrong id.
-- **Cause.** The cluster stores each answer for good, by URL and id, so that replays need no registry.
-- **No fix yet.** A value has only its id. After a rebuild, old and new producers use one id for two schemas, so asking again would only misread the other half. A periodic comparison could stop the tasks, but only after some wrong values, and a replay would need the time of each answer.
-- **Workaround.** Another URL has answers of its own.
-- **Test.** `SchemaRegistryTest.readsAnIdThatARebuiltRegistryHasAssignedAgain`, which is expected to fail.
+- **Symptom.** A registry that has lost its data assigns its ids from 1 again. Inputs were then read with the wrong schema, and outputs had a wrong id, for good.
+- **Cause.** The cluster stored each answer once, by URL and id, so that replays need no registry.
 
 ## An attempt that was reverted
 
@@ -30,3 +27,22 @@ The change was reverted since those fixes could not have had a test of their own
 | A time from which a replacement holds | A worker that learns of it late has already run later blocks, whose replays would diverge. |
 | A count of replacements in Raft, logged when a block opens | A cluster that was down during the rebuild would misread its first values. |
 | A check for each block | It puts the registry on every event's path, and must still pass values while the registry is unreachable. |
+
+## The fix
+
+The stored replacements, the logged counts and the reader's rules are those of the attempt. The scheduling and the registration are new.
+
+| Flaw of the attempt | Now | Test |
+| --- | --- | --- |
+| It registered in an empty registry. | It registers only if its id has another schema, or the registry has a subject. | `SchemaRegistryTest.registersALostSchemaAgainOnlyOnceTheRegistryHasAnother` |
+| Each id waited for its own check. | `CheckScheduler` has one budget of waits per worker: a second, which refills at 5%. 100 ids with 0.5 s per request cost under 1.2 s. | `CheckSchedulerTest` |
+| A connection for each id | Two checks at a time per worker, and 20 a second per cluster | The same, and `PeerFailuresIT` |
+| Rollbacks | The release that adds the API is reached by a full stop. | |
+
+A use starts the check, so an idle id costs nothing and needs no timer. A use after an idle second waits up to 100 ms, which covers a rebuild during a pause of the input.
+A value that came with a standby also waits only 100 ms, since a cold HTTP client would otherwise delay each move to a new worker.
+
+## What is left
+
+A value has only its id, so those of a steady input between the rebuild and the next check are still misread (`ReplacedValueTest.seesAReplacementAtOnce`, which is expected to fail).
+The same holds when the registry is slower than the wait, and for the ids beyond a worker's first 20 after a restart. No real registry has been tested.

@@ -8,7 +8,6 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.HttpURLConnection;
 import java.net.URI;
-import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
@@ -16,14 +15,19 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Base64;
+import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
-/** Sends a registry's requests. They are rare, so each has a client of its own. */
+/** Sends a registry's requests. */
 record RegistryClient(URI url, @Nullable Path credentialsFile) {
   static final ObjectMapper MAPPER = new ObjectMapper();
+
+  static final String SUBJECTS_PATH = "/subjects";
 
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
   private static final String CONTENT_TYPE = "application/vnd.schemaregistry.v1+json";
@@ -55,7 +59,7 @@ record RegistryClient(URI url, @Nullable Path credentialsFile) {
     HttpResponse<String> response = waitForResponse(request.build());
     JsonNode content = parseContent(response.body());
     if (response.statusCode() == HttpURLConnection.HTTP_OK
-        ? content.isObject()
+        ? content.isObject() || (content.isArray() && path.equals(SUBJECTS_PATH))
         : expectedErrorCodes.contains(content.path("error_code").asInt())) {
       return content;
     }
@@ -72,22 +76,26 @@ record RegistryClient(URI url, @Nullable Path credentialsFile) {
   }
 
   private static HttpResponse<String> waitForResponse(HttpRequest request) throws IOException {
-    HttpClient client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    CompletableFuture<HttpResponse<String>> response =
+        SharedHttpClient.getClient()
+            .sendAsync(
+                request,
+                HttpResponse.BodyHandlers.limiting(
+                    HttpResponse.BodyHandlers.ofString(), MAX_RESPONSE_BYTES));
     try {
-      return client
-          .sendAsync(
-              request,
-              HttpResponse.BodyHandlers.limiting(
-                  HttpResponse.BodyHandlers.ofString(), MAX_RESPONSE_BYTES))
-          .orTimeout(TIMEOUT.toSeconds(), TimeUnit.SECONDS)
-          .get();
-    } catch (ExecutionException failure) {
-      throw new IOException(request.uri() + " has not answered: " + failure.getCause(), failure);
+      return response.get(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+    } catch (ExecutionException | TimeoutException failure) {
+      throw new IOException(
+          request.uri()
+              + " has not answered: "
+              + Objects.requireNonNullElse(failure.getCause(), failure),
+          failure);
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException();
     } finally {
-      client.shutdownNow();
+      response.cancel(
+          /* mayInterruptIfRunning= */ true); // Closes the connection of an open request.
     }
   }
 

@@ -2,7 +2,7 @@ package dev.ebb.avro;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.ebb.api.codec.Bytes;
-import dev.ebb.api.external.ExternalValue;
+import dev.ebb.api.external.ReplaceableValue;
 import java.io.IOException;
 import java.net.URI;
 import java.net.URLEncoder;
@@ -39,6 +39,13 @@ public final class SchemaRegistry {
   /** The subject, or its version, does not exist. */
   private static final Set<Integer> REFERENCE_ERRORS = Set.of(40401, 40402);
 
+  /** A subject lacks a schema that the user may not register. */
+  private static final class DenialException extends IOException {
+    private DenialException(String message) {
+      super(message);
+    }
+  }
+
   private final RegistryClient client;
 
   /** An id that the registry has returned before, or -1. */
@@ -58,9 +65,12 @@ public final class SchemaRegistry {
     return new SchemaRegistry(new RegistryClient(client.url(), file));
   }
 
-  /** The value has the schema and those that it refers to, one per line and the schema last. */
-  ExternalValue lookUpSchema(int id) {
-    return new ExternalValue(client.url() + getIdPath(id)) {
+  /**
+   * The value has the schema and those that it refers to, one per line and the schema last. A
+   * replacement is empty if it is no Avro schema.
+   */
+  ReplaceableValue lookUpSchema(int id) {
+    return new ReplaceableValue(client.url() + getIdPath(id)) {
       @Override
       public Optional<Bytes> fetch() throws IOException {
         try {
@@ -69,6 +79,14 @@ public final class SchemaRegistry {
           return confirmRefusal(id, refusal);
         }
       }
+
+      // An id that the registry has lost keeps its schema, which running producers still use.
+      @Override
+      public Optional<Bytes> fetchReplacement(Bytes latest) throws IOException {
+        JsonNode found = fetchId(id);
+        return (isAvro(found) ? collectSchemas(found) : Optional.of(Bytes.EMPTY))
+            .filter(schemas -> !schemas.equals(latest));
+      }
     };
   }
 
@@ -76,11 +94,14 @@ public final class SchemaRegistry {
     existingId = id;
   }
 
-  /** The value is the schema's id, as a message has it. */
-  ExternalValue registerSchema(String subject, Schema schema) {
+  /**
+   * The value is the schema's id, as a message has it. A replacement is empty if the schema has
+   * lost its id and gets no other.
+   */
+  ReplaceableValue registerSchema(String subject, Schema schema) {
     String path = getVersionsPath(subject);
     JsonNode request = RegistryClient.MAPPER.createObjectNode().put("schema", schema.toString());
-    return new ExternalValue(client.url() + path + " " + schema) {
+    return new ReplaceableValue(client.url() + path + " " + schema) {
       @Override
       public Optional<Bytes> fetch() throws IOException {
         JsonNode response = client.sendRequest(path, request, REGISTRATION_ERRORS);
@@ -88,7 +109,7 @@ public final class SchemaRegistry {
           String denial = response.path("message").asText();
           response = client.sendRequest(getSubjectPath(subject), request, LOOKUP_ERRORS);
           if (response.has("error_code")) {
-            throw new IOException(
+            throw new DenialException(
                 "subject '%s' at %s lacks the format's schema, and its registration is denied: %s"
                     .formatted(subject, client.url(), denial));
           }
@@ -103,6 +124,37 @@ public final class SchemaRegistry {
         return Optional.of(
             Bytes.wrap(
                 ByteBuffer.allocate(Integer.BYTES).putInt(response.get("id").asInt()).array()));
+      }
+
+      // It reads the id first, since a registration would restore a subject that was deleted.
+      @Override
+      public Optional<Bytes> fetchReplacement(Bytes latest) throws IOException {
+        boolean isReassigned = false;
+        if (latest.length() > 0) {
+          try {
+            JsonNode found = fetchId(ByteBuffer.wrap(latest.toByteArray()).getInt());
+            if (hasSchema(found, schema)) {
+              return Optional.empty();
+            }
+            isReassigned = !found.has("error_code");
+            if (!isReassigned && isEmpty()) {
+              // It may get its old ids back, and a registration would take one of them.
+              return Optional.empty();
+            }
+          } catch (RegistryClient.RefusalException refusal) {
+            LOG.debug("The id may now belong to a subject that the user cannot read", refusal);
+          }
+        }
+        try {
+          return Optional.of(fetch().orElse(Bytes.EMPTY)).filter(id -> !id.equals(latest));
+        } catch (DenialException denial) {
+          if (!isReassigned) {
+            throw denial; // A registry denies registrations while it imports its old ids.
+          }
+          LOG.warn(
+              "The registry has given a format's id to another schema: {}", denial.getMessage());
+          return Optional.of(Bytes.EMPTY);
+        }
       }
     };
   }
@@ -122,9 +174,30 @@ public final class SchemaRegistry {
   }
 
   private Optional<Bytes> fetchSchemas(int id) throws IOException {
-    JsonNode found = client.sendRequest(getIdPath(id), null, Set.of(SCHEMA_NOT_FOUND));
+    return collectSchemas(fetchId(id));
+  }
+
+  private JsonNode fetchId(int id) throws IOException {
+    return client.sendRequest(getIdPath(id), null, Set.of(SCHEMA_NOT_FOUND));
+  }
+
+  private boolean isEmpty() throws IOException {
+    return client.sendRequest(RegistryClient.SUBJECTS_PATH, null, Set.of()).isEmpty();
+  }
+
+  private static boolean isAvro(JsonNode found) {
+    return found.path("schemaType").asText("AVRO").equals("AVRO");
+  }
+
+  private boolean hasSchema(JsonNode found, Schema schema) throws IOException {
+    return collectSchemas(found).stream()
+        .flatMap(text -> WriterSchemas.parseCandidates(text).stream())
+        .anyMatch(schema::equals);
+  }
+
+  private Optional<Bytes> collectSchemas(JsonNode found) throws IOException {
     var lines = new LinkedHashSet<String>();
-    return found.path("schemaType").asText("AVRO").equals("AVRO") && tryCollectSchemas(found, lines)
+    return isAvro(found) && tryCollectSchemas(found, lines)
         ? Optional.of(Bytes.wrap(String.join("\n", lines).getBytes(StandardCharsets.UTF_8)))
         : Optional.empty();
   }

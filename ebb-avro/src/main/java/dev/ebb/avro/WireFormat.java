@@ -2,7 +2,7 @@ package dev.ebb.avro;
 
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.DecodingException;
-import dev.ebb.api.external.ExternalValue;
+import dev.ebb.api.external.ReplaceableValue;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -25,7 +25,8 @@ import org.apache.avro.io.EncoderFactory;
 final class WireFormat<T> {
   private static final int HEADER_BYTES = 1 + Integer.BYTES;
 
-  private record Writer(ExternalValue schema, List<Candidate> candidates) {}
+  /** {@code candidates} has the schemas of the first {@code historySize} answers for one id. */
+  private record Writer(ReplaceableValue schema, int historySize, List<Candidate> candidates) {}
 
   /** One schema that an id may stand for. {@code validator} reads a value as that schema. */
   private record Candidate(SchemaResolver.Reader validator, SchemaResolver.Reader reader) {}
@@ -33,7 +34,7 @@ final class WireFormat<T> {
   private final DataType<T> type;
   private final SchemaRegistry registry;
   private final String subject;
-  private final ExternalValue ownId;
+  private final ReplaceableValue ownId;
   private final DatumWriter<T> datumWriter;
   private final Map<Integer, Writer> writersById = new ConcurrentHashMap<>();
 
@@ -51,7 +52,8 @@ final class WireFormat<T> {
       throw new DecodingException("the value does not start with a zero byte and a schema id");
     }
     int id = ByteBuffer.wrap(array).getInt(value.offset() + 1);
-    List<Candidate> candidates = getCandidates(id);
+    Writer writer = getWriter(id);
+    List<Candidate> candidates = writer.candidates;
     if (candidates.size() == 1) {
       return decodeValue(value, id, candidates.getFirst().reader);
     }
@@ -61,9 +63,14 @@ final class WireFormat<T> {
             .map(candidate -> decodeValue(value, id, candidate.reader))
             .toList();
     if (records.isEmpty() || !records.stream().allMatch(records.getFirst()::equals)) {
+      String reason =
+          writer.historySize > 1
+              ? "the registry has given id " + id + " to several schemas"
+              : "schema " + id + " refers to several versions of one type";
       throw new DecodingException(
-          "schema %d refers to several versions of one type, and the value fits %s"
-              .formatted(id, records.isEmpty() ? "none" : "more than one, with different results"));
+          "%s, and the value fits %s"
+              .formatted(
+                  reason, records.isEmpty() ? "none" : "more than one, with different results"));
     }
     return records.getFirst();
   }
@@ -108,14 +115,13 @@ final class WireFormat<T> {
   }
 
   byte[] writeValue(T record) {
-    Bytes id =
-        ownId
-            .get()
-            .orElseThrow(
-                () ->
-                    new IllegalStateException(
-                        "the registry has not accepted %s for subject '%s'; the worker's log says why"
-                            .formatted(type.schema().getFullName(), subject)));
+    List<Bytes> ids = ownId.getHistory();
+    Bytes id = ids.isEmpty() ? Bytes.EMPTY : ids.getLast();
+    if (id.length() == 0) {
+      throw new IllegalStateException(
+          "the registry has not accepted %s for subject '%s'; the worker's log says why"
+              .formatted(type.schema().getFullName(), subject));
+    }
     var output = new ByteArrayOutputStream();
     output.write(0);
     output.write(id.array(), id.offset(), id.length());
@@ -128,23 +134,33 @@ final class WireFormat<T> {
   }
 
   /** Asks for a known schema too, since a replayed call may date from before its registration. */
-  private List<Candidate> getCandidates(int id) {
+  private Writer getWriter(int id) {
     Writer known = writersById.get(id);
-    ExternalValue schema = known != null ? known.schema : registry.lookUpSchema(id);
-    Bytes text =
-        schema
-            .get()
-            .orElseThrow(() -> new DecodingException("the registry has no Avro schema " + id));
-    if (known != null) {
-      return known.candidates;
+    ReplaceableValue schema = known != null ? known.schema : registry.lookUpSchema(id);
+    List<Bytes> history = schema.getHistory();
+    if (history.isEmpty()) {
+      throw new DecodingException("the registry has no Avro schema " + id);
+    }
+    if (known != null && known.historySize == history.size()) {
+      return known;
+    }
+    if (history.contains(Bytes.EMPTY)) {
+      throw new DecodingException(
+          "the registry has given id " + id + " to a schema that is not Avro");
     }
     registry.recordExistingId(id);
-    return writersById.computeIfAbsent(id, _ -> new Writer(schema, createCandidates(text)))
-        .candidates;
+    var created = new Writer(schema, history.size(), createCandidates(history));
+    writersById.put(id, created);
+    return created;
   }
 
-  private List<Candidate> createCandidates(Bytes text) {
-    List<Schema> schemas = WriterSchemas.parseCandidates(text);
+  /** Producers keep an id that the registry has reassigned, so each of its schemas may be meant. */
+  private List<Candidate> createCandidates(List<Bytes> history) {
+    List<Schema> schemas =
+        history.stream()
+            .distinct()
+            .flatMap(text -> WriterSchemas.parseCandidates(text).stream())
+            .toList();
     return schemas.stream()
         .map(
             writer -> {

@@ -10,29 +10,66 @@ import dev.ebb.api.Format;
 import dev.ebb.api.Message;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.DecodingException;
+import dev.ebb.api.external.ExternalValue;
+import dev.ebb.api.external.ReplaceableValue;
 import dev.ebb.avro.generated.Order;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.apache.avro.Schema;
 import org.apache.avro.SchemaBuilder;
 import org.apache.avro.generic.GenericRecord;
+import org.apache.avro.generic.GenericRecordBuilder;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The responses follow the registry's API reference. No real registry has been tested. */
 class SchemaRegistryTest {
+  /** Checks each value at each use, which a cluster does periodically. */
+  private static final class CheckingResolver implements ExternalValue.Resolver {
+    private final Map<String, List<Bytes>> historiesByKey = new HashMap<>();
+
+    @Override
+    public Optional<Bytes> resolveValue(ExternalValue value) {
+      try {
+        return value.fetchOnce();
+      } catch (IOException failure) {
+        throw new UncheckedIOException(failure);
+      }
+    }
+
+    @Override
+    public List<Bytes> resolveHistory(ReplaceableValue value) {
+      List<Bytes> history =
+          historiesByKey.computeIfAbsent(
+              value.getKey(), _ -> new ArrayList<>(resolveValue(value).stream().toList()));
+      try {
+        value.fetchReplacement(history.getLast()).ifPresent(history::add);
+      } catch (IOException failure) {
+        throw new UncheckedIOException(failure);
+      }
+      return history;
+    }
+  }
+
+  private static final Schema PAIR =
+      SchemaBuilder.record("Pair").fields().requiredInt("a").requiredInt("b").endRecord();
+
+  private final ExternalValue.Resolver resolver = new CheckingResolver();
   private final Map<String, String> bodiesByUri = new ConcurrentHashMap<>();
   private final Map<String, Integer> statusCodesByUri = new ConcurrentHashMap<>();
   private final HttpServer server =
@@ -159,20 +196,78 @@ class SchemaRegistryTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A value has only its id, so nothing shows that a rebuilt registry has reused that",
-      withExceptions = AssertionError.class)
-  void readsAnIdThatARebuiltRegistryHasAssignedAgain() {
-    Schema first =
-        SchemaBuilder.record("Pair").fields().requiredInt("a").requiredInt("b").endRecord();
+  void readsAnIdThatARebuiltRegistryHasAssignedAgainOnlyIfTheResultIsUnambiguous() {
     Schema second =
         SchemaBuilder.record("Pair").fields().requiredInt("b").requiredInt("a").endRecord();
-    Format<GenericRecord> format = Avro.createFormat(first, registry);
-    addSchema("/schemas/ids/1", first.toString());
-    GenericRecord expected = format.readValue(createMessage(1, 2, 4));
-    addSchema("/schemas/ids/1", second.toString());
+    Schema third =
+        SchemaBuilder.record("Pair")
+            .fields()
+            .requiredInt("c")
+            .requiredInt("b")
+            .requiredInt("a")
+            .endRecord();
+    Format<GenericRecord> format = Avro.createFormat(PAIR, registry);
+    addSchema("/schemas/ids/1", PAIR.toString());
+    GenericRecord expected = readChecked(format, 2, 4);
 
-    assertThat(format.readValue(createMessage(1, 4, 2))).isEqualTo(expected);
+    statusCode = 404;
+    bodiesByUri.put("/schemas/ids/1", "{\"error_code\": 40403}");
+    assertThat(readChecked(format, 2, 4)).isEqualTo(expected);
+
+    statusCode = 200;
+    addSchema("/schemas/ids/1", third.toString());
+    assertThat(readChecked(format, 0, 4, 2)).isEqualTo(expected);
+    assertThat(readChecked(format, 2, 4)).isEqualTo(expected);
+
+    addSchema("/schemas/ids/1", second.toString());
+    assertThat(readChecked(format, 2, 2)).hasToString("{\"a\": 1, \"b\": 1}");
+    assertThatThrownBy(() -> readChecked(format, 4, 2))
+        .isInstanceOf(DecodingException.class)
+        .hasMessageContaining("has given id 1 to several schemas");
+
+    bodiesByUri.put("/schemas/ids/1", "{\"schemaType\": \"JSON\", \"schema\": \"{}\"}");
+    assertThatThrownBy(() -> readChecked(format, 2, 2)).hasMessageContaining("not Avro");
+  }
+
+  @Test
+  void registersALostSchemaAgainOnlyOnceTheRegistryHasAnother() {
+    Format<GenericRecord> format = Avro.createFormat(PAIR, registry, "pairs");
+    bodiesByUri.put("/subjects/pairs/versions", "{\"id\": 7}");
+    addSchema("/schemas/ids/7", PAIR.toString());
+    assertThat(writeChecked(format)).startsWith(0, 0, 0, 0, 7);
+
+    bodiesByUri.put("/schemas/ids/7", "{\"error_code\": 40403}");
+    statusCodesByUri.put("/schemas/ids/7", 404);
+    bodiesByUri.put("/subjects/pairs/versions", "{\"id\": 2}");
+    bodiesByUri.put("/subjects", "[]");
+    assertThat(writeChecked(format)).startsWith(0, 0, 0, 0, 7);
+
+    bodiesByUri.put("/subjects", "[\"orders\"]");
+    assertThat(writeChecked(format)).startsWith(0, 0, 0, 0, 2);
+  }
+
+  @Test
+  void writesTheIdThatARebuiltRegistryHasForTheSchema() {
+    Format<GenericRecord> format = Avro.createFormat(PAIR, registry, "pairs");
+    bodiesByUri.put("/subjects/pairs/versions", "{\"id\": 1}");
+    addSchema("/schemas/ids/1", PAIR.toString());
+    assertThat(writeChecked(format)).startsWith(0, 0, 0, 0, 1);
+
+    bodiesByUri.put("/subjects/pairs/versions", "{\"id\": 2}");
+    assertThat(writeChecked(format)).startsWith(0, 0, 0, 0, 1);
+
+    addSchema("/schemas/ids/1", "'int'");
+    assertThat(writeChecked(format)).startsWith(0, 0, 0, 0, 2);
+
+    addSchema("/schemas/ids/2", "'long'");
+    bodiesByUri.put("/subjects/pairs/versions", "{\"error_code\": 40301}");
+    bodiesByUri.put("/subjects/pairs", "{\"error_code\": 40401}");
+    statusCodesByUri.putAll(Map.of("/subjects/pairs/versions", 403, "/subjects/pairs", 404));
+    assertThatThrownBy(() -> writeChecked(format)).hasMessageContaining("has not accepted");
+
+    bodiesByUri.put("/subjects/pairs", "{\"id\": 3}");
+    statusCodesByUri.remove("/subjects/pairs");
+    assertThat(writeChecked(format)).startsWith(0, 0, 0, 0, 3);
   }
 
   @Test
@@ -206,6 +301,15 @@ class SchemaRegistryTest {
     assertThatThrownBy(() -> SchemaRegistry.at("http://ada:secret@127.0.0.1"))
         .hasMessageContaining("withCredentialsFile")
         .hasMessageNotContaining("secret");
+  }
+
+  private GenericRecord readChecked(Format<GenericRecord> format, int... content) {
+    return resolver.callInScope(() -> format.readValue(createMessage(1, content)));
+  }
+
+  private byte[] writeChecked(Format<GenericRecord> format) {
+    GenericRecord pair = new GenericRecordBuilder(PAIR).set("a", 1).set("b", 2).build();
+    return resolver.callInScope(() -> format.toMessage(pair)).value().toByteArray();
   }
 
   /** Each of {@code references} is SUBJECT/VERSION. */

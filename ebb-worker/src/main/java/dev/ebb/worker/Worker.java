@@ -269,7 +269,8 @@ public final class Worker implements AutoCloseable {
     var pipeline =
         new PipelineContext(
             versions,
-            new ExternalValueCache(loop, environment.objectStore(), !environment.isWarmUp()),
+            new ExternalValueCache(
+                loop, environment.objectStore(), !environment.isWarmUp(), this::countWorkers),
             control::mayBeLoadingTable,
             control::listRowRequests);
     var resources =
@@ -329,6 +330,13 @@ public final class Worker implements AutoCloseable {
       watchdog.recordTick();
       ticker.start();
     }
+  }
+
+  private int countWorkers() {
+    return (int)
+        control.getMembers().stream()
+            .filter(member -> member.isRunning() && member.descriptor().isWorker())
+            .count();
   }
 
   /** A released machine may go silent while its former tasks still read blocks from it. */

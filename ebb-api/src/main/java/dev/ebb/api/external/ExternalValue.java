@@ -3,6 +3,7 @@ package dev.ebb.api.external;
 import dev.ebb.api.codec.Bytes;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 
@@ -15,13 +16,18 @@ public abstract class ExternalValue {
   public interface Resolver {
     Optional<Bytes> resolveValue(ExternalValue value);
 
+    /** Answers {@link ReplaceableValue#getHistory}. */
+    default List<Bytes> resolveHistory(ReplaceableValue value) {
+      return resolveValue(value).stream().toList();
+    }
+
     /** Returns the result of {@code step}, during which this answers the current thread. */
     default <T> T callInScope(Supplier<T> step) {
       return ScopedValue.where(RESOLVER, this).call(step::get);
     }
   }
 
-  private static final ScopedValue<Resolver> RESOLVER = ScopedValue.newInstance();
+  static final ScopedValue<Resolver> RESOLVER = ScopedValue.newInstance();
 
   private final String key;
   private volatile Optional<Bytes> fetched = Optional.empty();

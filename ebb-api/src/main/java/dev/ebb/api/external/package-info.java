@@ -1,4 +1,4 @@
-/** Immutable values that formats fetch from other services, such as the schemas of a registry. */
+/** Values that formats fetch from other services, such as the schemas of a registry. */
 @NullMarked
 package dev.ebb.api.external;
 

@@ -7,6 +7,7 @@ import dev.ebb.api.Stage;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.api.external.ExternalValue;
+import dev.ebb.api.external.ReplaceableValue;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.runtime.eventtime.BatchSender;
 import dev.ebb.runtime.eventtime.BatchTimes;
@@ -109,7 +110,7 @@ final class ChainContext {
 
   final @Nullable KeyType<Object> keyType;
   private final @Nullable BatchKeys keys;
-  private final ExternalValue.Resolver resolver = this::resolveValue;
+  private final ExternalValue.Resolver resolver = new BlockResolver();
   private final Encoder scratch;
   private long inputParentPosition;
   private long nextInputIndex;
@@ -234,18 +235,31 @@ final class ChainContext {
     return topology.callInForm(() -> resolver.callInScope(step));
   }
 
-  /** Only a stage's own calls can be undone and repeated. */
-  private Optional<Bytes> resolveValue(ExternalValue value) {
-    if (!(guard.getSite() instanceof Operator operator) || operator instanceof CombineOperator) {
-      throw new IllegalStateException(
-          "a key selector or a combine cannot use a format that needs an external value; use it in"
-              + " a map");
+  /** Gives the calls of the current block their external values. */
+  private final class BlockResolver implements ExternalValue.Resolver {
+    @Override
+    public Optional<Bytes> resolveValue(ExternalValue value) {
+      return callRepeatably(() -> externalValues.findValue(value, timeMs));
     }
-    try {
-      return externalValues.findValue(value, timeMs);
-    } catch (StateUnavailableException miss) {
-      operator.failCall(miss);
-      throw miss;
+
+    @Override
+    public List<Bytes> resolveHistory(ReplaceableValue value) {
+      return callRepeatably(() -> externalValues.findHistory(value, timeMs));
+    }
+
+    /** Only a stage's own calls can be undone and repeated. */
+    private <T> T callRepeatably(Supplier<T> lookup) {
+      if (!(guard.getSite() instanceof Operator operator) || operator instanceof CombineOperator) {
+        throw new IllegalStateException(
+            "a key selector or a combine cannot use a format that needs an external value; use it"
+                + " in a map");
+      }
+      try {
+        return lookup.get();
+      } catch (StateUnavailableException miss) {
+        operator.failCall(miss);
+        throw miss;
+      }
     }
   }
 

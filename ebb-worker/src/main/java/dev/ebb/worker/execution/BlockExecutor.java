@@ -359,6 +359,7 @@ public final class BlockExecutor {
     blockStartNanos = task.loop().getNanoTime();
     isDrained = false;
     callGuard.beginBlock(replay.findSkippedCalls(block));
+    externalValues.beginBlock(replay.findReplacementCounts(block));
     created.beginBlock(chain);
     if (compactor != null) {
       compactor.beginBlock(block);
@@ -400,7 +401,13 @@ public final class BlockExecutor {
       inbox.replaceUnlogged(block.removeSliceRecords());
     }
     return new LogRecord.Checksums(
-        block.number(), binding.getVersion(), checksums, skippedCalls, Revision.LATEST, effects);
+        block.number(),
+        binding.getVersion(),
+        checksums,
+        skippedCalls,
+        Revision.LATEST,
+        effects,
+        externalValues.listReplacementCounts());
   }
 
   private void releaseReplayBudget() {

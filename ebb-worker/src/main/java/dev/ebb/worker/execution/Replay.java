@@ -11,6 +11,7 @@ import dev.ebb.worker.context.TaskLifecycle.Phase;
 import dev.ebb.worker.format.Block;
 import dev.ebb.worker.format.BlockChangelog;
 import dev.ebb.worker.format.LogRecord;
+import dev.ebb.worker.format.ReplacementCount;
 import dev.ebb.worker.input.Inbox;
 import dev.ebb.worker.output.TaskOutputs;
 import java.util.Arrays;
@@ -170,6 +171,12 @@ public final class Replay {
   @Nullable List<SkippedCall> findSkippedCalls(Block block) {
     LogRecord.Checksums checksums = findChecksums(block);
     return checksums == null ? null : checksums.skippedCalls();
+  }
+
+  /** Returns null unless an earlier owner has logged the block's checksums. */
+  @Nullable List<ReplacementCount> findReplacementCounts(Block block) {
+    LogRecord.Checksums checksums = findChecksums(block);
+    return checksums == null ? null : checksums.replacementCounts();
   }
 
   /** Returns whether the log has effects of {@code block} that fit the task's store. */

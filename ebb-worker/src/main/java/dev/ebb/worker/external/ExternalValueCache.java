@@ -2,6 +2,7 @@ package dev.ebb.worker.external;
 
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.external.ExternalValue;
+import dev.ebb.api.external.ReplaceableValue;
 import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.io.ObjectStore;
 import dev.ebb.runtime.operator.ExternalValueSource;
@@ -17,6 +18,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntSupplier;
 
 /** The external values that a worker has read. Its tasks share one request per key. */
 public final class ExternalValueCache implements ExternalValueSource {
@@ -28,14 +30,21 @@ public final class ExternalValueCache implements ExternalValueSource {
 
   private final EventLoop loop;
   private final ExternalValueStore store;
+  private final boolean mayFetch;
+  private final CheckScheduler scheduler;
   private final Map<String, Entry> entriesByKey = new ConcurrentHashMap<>();
   private final Map<String, CompletableFuture<Entry>> loadsByKey = new HashMap<>();
+  private final Map<String, ValueMonitor> monitorsByKey = new ConcurrentHashMap<>();
   private final Set<String> knownKeys = new HashSet<>();
+  private final Set<String> loadedKeys = new HashSet<>();
   private final List<KnownValue> knownValues = new ArrayList<>();
 
   /** Unless {@code mayFetch}, it calls no service, and a value that is not stored is absent. */
-  public ExternalValueCache(EventLoop loop, ObjectStore objects, boolean mayFetch) {
+  public ExternalValueCache(
+      EventLoop loop, ObjectStore objects, boolean mayFetch, IntSupplier workerCount) {
     this.loop = loop;
+    this.mayFetch = mayFetch;
+    scheduler = new CheckScheduler(loop, workerCount);
     store = new ExternalValueStore(objects, mayFetch);
   }
 
@@ -59,15 +68,38 @@ public final class ExternalValueCache implements ExternalValueSource {
   /** Starts no load, which suits speculative calls. Any thread may call it. */
   @Override
   public Optional<Bytes> findValue(ExternalValue value, long timeMs) {
-    Entry entry = getEntry(value);
+    Entry entry = getEntry(value.getKey());
     if (!entry.decidesTime(timeMs)) {
       throw StateUnavailableException.READS_PENDING;
     }
     return entry.findValue(timeMs);
   }
 
-  Entry getEntry(ExternalValue value) {
-    return entriesByKey.getOrDefault(value.getKey(), Entry.UNDECIDED);
+  /** Starts no check either. */
+  @Override
+  public List<Bytes> findHistory(ReplaceableValue value, long timeMs) {
+    return findValue(value, timeMs)
+        .map(first -> getMonitor(value.getKey(), first).getHistory())
+        .orElse(List.of());
+  }
+
+  Entry getEntry(String key) {
+    return entriesByKey.getOrDefault(key, Entry.UNDECIDED);
+  }
+
+  /** Returns whether the value has come from the store, and not from another worker. */
+  boolean hasLoaded(String key) {
+    return loadedKeys.contains(key);
+  }
+
+  boolean mayFetch() {
+    return mayFetch;
+  }
+
+  /** {@code first} is the value that is stored for {@code key}. Any thread may call it. */
+  ValueMonitor getMonitor(String key, Bytes first) {
+    return monitorsByKey.computeIfAbsent(
+        key, _ -> new ValueMonitor(loop, this, store, scheduler, key, first));
   }
 
   /** A load that was already running may not decide {@code timeMs}. */
@@ -93,6 +125,7 @@ public final class ExternalValueCache implements ExternalValueSource {
         entry -> {
           loadsByKey.remove(value.getKey());
           if (entry.value() != null) {
+            loadedKeys.add(value.getKey());
             addKnownValue(new KnownValue(value.getKey(), entry.absentUntilMs(), entry.value()));
           }
         },

@@ -7,6 +7,9 @@ import dev.ebb.cluster.io.ObjectStore;
 import dev.ebb.deploy.ContentStore;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -52,8 +55,7 @@ final class ExternalValueStore {
    * @param isAbandoned whether to record an undecided value as absent, without asking its service
    */
   Entry decideEntry(ExternalValue value, long timeMs, boolean isAbandoned) throws IOException {
-    String name =
-        PREFIX + ContentStore.computeHash(value.getKey().getBytes(StandardCharsets.UTF_8));
+    String name = getObjectName(value.getKey());
     while (true) {
       Optional<ObjectStore.TaggedContent> object = objects.findTagged(name);
       Entry stored =
@@ -74,5 +76,39 @@ final class ExternalValueStore {
         return decided;
       }
     }
+  }
+
+  /** Returns the stored replacements of the value of {@code key}, from {@code firstIndex} on. */
+  List<Bytes> listReplacements(String key, int firstIndex) throws IOException {
+    var replacements = new ArrayList<Bytes>();
+    while (true) {
+      Optional<ObjectStore.TaggedContent> object =
+          objects.findTagged(
+              getObjectName(getReplacementKey(key, firstIndex + replacements.size())));
+      if (object.isEmpty()) {
+        return replacements;
+      }
+      Entry entry = FORMAT.decode(object.get().content().toByteArray());
+      replacements.add(Objects.requireNonNull(entry.value));
+    }
+  }
+
+  /** Stores {@code replacement} unless {@code index} is taken, and lists those from there on. */
+  List<Bytes> addReplacement(String key, int index, Bytes replacement) throws IOException {
+    String name = getObjectName(getReplacementKey(key, index));
+    return objects
+            .putIfMatch(name, FORMAT.encode(new Entry(Long.MIN_VALUE, replacement)), null)
+            .isPresent()
+        ? List.of(replacement)
+        : listReplacements(key, index);
+  }
+
+  /** {@code index} is that in the value's history, so the first replacement has 1. */
+  static String getReplacementKey(String key, int index) {
+    return key + "\0" + index;
+  }
+
+  private static String getObjectName(String key) {
+    return PREFIX + ContentStore.computeHash(key.getBytes(StandardCharsets.UTF_8));
   }
 }

@@ -1,6 +1,7 @@
 package dev.ebb.worker.format;
 
 import dev.ebb.api.compat.Revision;
+import dev.ebb.api.compat.Since;
 import dev.ebb.runtime.operator.SkippedCall;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,7 @@ public record LogRecord(List<Block> blocks, List<Checksums> checksums) {
    *
    * @param revision the behavior that ran the block, which a replay must follow
    * @param effects if present, the logged block's slices may lack their records
+   * @param replacementCounts omits the external values of which the block has seen no replacement
    */
   public record Checksums(
       long blockNumber,
@@ -23,7 +25,8 @@ public record LogRecord(List<Block> blocks, List<Checksums> checksums) {
       int[] values,
       List<SkippedCall> skippedCalls,
       Revision revision,
-      @Nullable BlockChangelog effects) {}
+      @Nullable BlockChangelog effects,
+      @Since(Revision.V6) List<ReplacementCount> replacementCounts) {}
 
   /** Returns the size of the blocks and their effects. */
   public long getSizeBytes() {

@@ -18,7 +18,7 @@ public final class Version4RecordDecoder {
   private record StoredChecksums(long blockNumber, int version, int[] values) {
     LogRecord.Checksums toChecksums() {
       return new LogRecord.Checksums(
-          blockNumber, version, values, List.of(), Revision.V1, /* effects= */ null);
+          blockNumber, version, values, List.of(), Revision.V1, /* effects= */ null, List.of());
     }
   }
 
