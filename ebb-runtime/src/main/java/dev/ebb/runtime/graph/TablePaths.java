@@ -52,6 +52,13 @@ public final class TablePaths {
     return fedTablesByStage.get(stage.index()).stream().mapToObj(this::getStageName).toList();
   }
 
+  /** A chain that a deploy has removed has no stages, and feeds none. */
+  public List<String> listFedTables(Chain chain) {
+    return chain.stages().isEmpty()
+        ? List.of()
+        : List.copyOf(listFedTables(chain.stages().getFirst()));
+  }
+
   /**
    * Returns the names of the tables that must be loaded before a chain admits producers' batches.
    */

@@ -175,11 +175,7 @@ final class ChainContext {
           }
         });
     if (listSources().stream().anyMatch(SourceTable.Entry::isLoading)) {
-      names.addAll(
-          topology
-              .graph()
-              .getTablePaths()
-              .listFedTables(topology.getChain(task).stages().getFirst()));
+      names.addAll(topology.graph().getTablePaths().listFedTables(topology.getChain(task)));
     }
     return names;
   }

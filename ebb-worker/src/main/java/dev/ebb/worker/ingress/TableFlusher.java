@@ -134,7 +134,7 @@ public final class TableFlusher {
       TablePaths paths = topology.graph().getTablePaths();
       targets = paths.getTargets(task.id().chain());
       awaitedTables = paths.getAwaitedTables(task.id().chain());
-      feedsTable = !paths.listFedTables(topology.getChain(task.id()).stages().getFirst()).isEmpty();
+      feedsTable = !paths.listFedTables(topology.getChain(task.id())).isEmpty();
       outbox.setTableChains(targets.chains());
     }
     return true;
