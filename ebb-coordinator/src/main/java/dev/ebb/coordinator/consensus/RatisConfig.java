@@ -4,6 +4,7 @@ import dev.ebb.cluster.Address;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.control.CoordinatorList;
 import dev.ebb.cluster.system.MemoryDirectories;
+import java.io.File;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -79,10 +80,18 @@ public record RatisConfig(
   }
 
   RaftProperties createProperties() {
-    var properties = new RaftProperties();
+    var properties =
+        new RaftProperties() {
+          // Ratis would split the directory's path at commas.
+          @Override
+          public List<File> getFiles(String name, List<File> defaultValue) {
+            return name.equals(RaftServerConfigKeys.STORAGE_DIR_KEY)
+                ? List.of(directory.toFile())
+                : super.getFiles(name, defaultValue);
+          }
+        };
 
     RaftConfigKeys.Rpc.setType(properties, new GuardedTransport());
-    RaftServerConfigKeys.setStorageDir(properties, List.of(directory.toFile()));
     configureTimeouts(properties);
     configureLog(properties);
     configureSnapshots(properties);

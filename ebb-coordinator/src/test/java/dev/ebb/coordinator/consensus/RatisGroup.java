@@ -65,7 +65,7 @@ final class RatisGroup implements AutoCloseable {
   }
 
   Path getDirectory(NodeId node) {
-    return directory.resolve(node.toString());
+    return directory.resolve(node + ", with a comma");
   }
 
   void startPeer(NodeId node) throws IOException {
