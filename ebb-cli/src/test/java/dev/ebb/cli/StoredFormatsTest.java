@@ -8,13 +8,10 @@ import dev.ebb.api.codec.RevisionCodec;
 import dev.ebb.api.codec.Schema;
 import dev.ebb.api.codec.Schema.Member;
 import dev.ebb.api.compat.Revision;
-import dev.ebb.cluster.catalog.CommittedOffset;
-import dev.ebb.cluster.catalog.GroupRecord;
 import dev.ebb.cluster.metadata.ClassHistory;
 import dev.ebb.cluster.metadata.Deployment;
 import dev.ebb.cluster.metadata.Layout;
 import dev.ebb.cluster.metadata.Layout.StateDescriptor;
-import dev.ebb.coordinator.state.ClusterState;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
@@ -26,18 +23,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares today's decoders with the resources in stored-formats, which earlier releases wrote. */
 class StoredFormatsTest {
-  @ParameterizedTest
-  @ValueSource(ints = {7, 8, 9})
-  void readsCoordinatorSnapshot(int version) throws IOException {
-    ClusterState state = ClusterState.fromSnapshot(readResource("snapshot-" + version + ".bin"));
-
-    assertThat(state.getClusterId()).isEqualTo("cluster");
-    assertThat(state.getCatalog().createSnapshot().groups())
-        .flatMap(GroupRecord::offsets)
-        .containsExactly(new CommittedOffset("out", 1, 42, ""));
-    assertThat(state.getFixedWorkerCount()).isEqualTo(5);
-  }
-
   @Test
   void readsHistoriesThatWereStoredAsRemovedStates() throws IOException {
     Layout layout = Deployment.CODEC.fromByteArray(readResource("deployment-1.bin")).layout();
@@ -65,7 +50,6 @@ class StoredFormatsTest {
         "dev.ebb.cluster.metadata.Command",
         "dev.ebb.coordinator.state.ClusterState$Snapshot",
         "dev.ebb.coordinator.timeline.Page",
-        "dev.ebb.worker.format.LogRecord",
         "dev.ebb.worker.ownership.Manifest"
       })
   void readsEveryValueOfThirdRelease(Class<?> type) throws IOException {

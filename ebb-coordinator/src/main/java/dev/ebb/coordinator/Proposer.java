@@ -3,7 +3,6 @@ package dev.ebb.coordinator;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.RevisionCodec;
-import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.Outcome;
@@ -14,7 +13,6 @@ import dev.ebb.cluster.metadata.Command;
 import dev.ebb.cluster.metadata.LogCommand;
 import dev.ebb.cluster.metadata.LogMetadata;
 import dev.ebb.cluster.metadata.Member;
-import dev.ebb.cluster.metadata.compat.MetadataDecoders;
 import dev.ebb.coordinator.consensus.Consensus;
 import dev.ebb.coordinator.state.ClusterState;
 import java.time.Duration;
@@ -44,8 +42,7 @@ final class Proposer implements MetadataClient, AutoCloseable {
           "coordinator log entry",
           8,
           level -> Codecs.ofList(new RevisionCodec<>(Command.class, level)),
-          Map.of(
-              7, Codecs.ofList(MetadataDecoders.createCodec(Command.class, Revision.V3))::decode));
+          Map.of());
   static final Codec<List<Outcome>> RESULT_CODEC =
       new VersionedCodec<>(
           "the outcomes of an entry",

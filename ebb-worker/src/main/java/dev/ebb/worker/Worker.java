@@ -1,7 +1,5 @@
 package dev.ebb.worker;
 
-import dev.ebb.api.compat.FeatureLevel;
-import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.Address;
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.TaskId;
@@ -73,7 +71,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Worker implements AutoCloseable {
   private static final Duration REPORT_INTERVAL = Duration.ofSeconds(1);
-  private static final Revision FULL_DISK_REPORT_LEVEL = Revision.V5;
 
   private static final Duration CRASH_REPORT_TIMEOUT = Duration.ofSeconds(3);
 
@@ -387,8 +384,7 @@ public final class Worker implements AutoCloseable {
         .pollProblem()
         .map(description -> new Problem(Problem.Resource.OBJECT_STORE, description))
         .ifPresent(control::reportProblem);
-    if (services.stateEngine().isDiskFull()
-        && !FeatureLevel.getActive().isBefore(FULL_DISK_REPORT_LEVEL)) {
+    if (services.stateEngine().isDiskFull()) {
       control.reportProblem(
           new Problem(Problem.Resource.DISK_SPACE, "it can run no task until space is freed"));
     }

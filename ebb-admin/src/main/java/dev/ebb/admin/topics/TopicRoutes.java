@@ -6,8 +6,6 @@ import dev.ebb.admin.http.QueryParameters;
 import dev.ebb.admin.http.Request;
 import dev.ebb.admin.http.Response;
 import dev.ebb.admin.http.Route;
-import dev.ebb.api.compat.FeatureLevel;
-import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.catalog.CatalogChange;
 import dev.ebb.cluster.catalog.TopicSettings;
 import dev.ebb.cluster.security.Right;
@@ -39,9 +37,6 @@ public final class TopicRoutes {
   public static final int HTTP_TOO_MANY_REQUESTS = 429;
 
   private static final int MAX_JSON_BODY_BYTES = 1 << 20;
-
-  /** From this level on, the leader takes a topic's settings as an operator's request. */
-  private static final Revision LEADER_SETTINGS_LEVEL = Revision.V5;
 
   /** A topic in {@code GET /topics}, with the settings that apply to it. */
   @JsonInclude(JsonInclude.Include.NON_NULL)
@@ -191,17 +186,13 @@ public final class TopicRoutes {
             parseLimit(change.retentionMs()),
             parseLimit(change.retentionBytes()),
             change.deleteUnread());
-    if (FeatureLevel.getActive().isBefore(LEADER_SETTINGS_LEVEL)) {
-      client.configureTopic(catalogChange);
-    } else {
-      // A blocked worker would submit the change after its timeout, and undo a later one.
-      Response response = leader.apply(new OperatorRequest.ConfigureTopic(catalogChange));
-      if (response.statusCode() != HttpURLConnection.HTTP_OK) {
-        return response;
-      }
-      // An empty change makes a worker read the settings from the leader.
-      client.configureTopic(new CatalogChange.ConfigureTopic(name, null, null, null, null));
+    // A blocked worker would submit the change after its timeout, and undo a later one.
+    Response response = leader.apply(new OperatorRequest.ConfigureTopic(catalogChange));
+    if (response.statusCode() != HttpURLConnection.HTTP_OK) {
+      return response;
     }
+    // An empty change makes a worker read the settings from the leader.
+    client.configureTopic(new CatalogChange.ConfigureTopic(name, null, null, null, null));
     return Response.createJson(describeTopic(client.getTopic(name)));
   }
 

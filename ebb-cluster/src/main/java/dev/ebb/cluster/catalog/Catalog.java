@@ -27,9 +27,6 @@ public final class Catalog {
 
   static final long MAX_GROUP_BYTES = 32 << 20;
 
-  /** All coordinators must apply a change alike, and release 0.4.0 deletes a sink's whole group. */
-  private static final int WRITER_RETAINING_LEVEL = Revision.V5.getNumber();
-
   private static final Outcome ACCEPTED = new Outcome.Accepted();
   private static final Outcome CONFLICT = new Outcome.Rejected("the group has another revision");
   private static final Comparator<CommittedOffset> PARTITION_ORDER =
@@ -98,7 +95,7 @@ public final class Catalog {
     return descriptions;
   }
 
-  public Outcome apply(String clusterId, int featureLevel, CatalogChange change) {
+  public Outcome apply(String clusterId, CatalogChange change) {
     return switch (change) {
       case CatalogChange.UpdateGroup update -> updateGroup(update);
       case CatalogChange.DeleteGroup(String groupId, long expectedRevision) -> {
@@ -111,7 +108,7 @@ public final class Catalog {
         }
         if (SinkGroups.isSinkGroup(groupId)
             && !SinkGroups.belongsToOtherCluster(groupId, clusterId)) {
-          removeSinkGroup(groupId, featureLevel);
+          removeSinkGroup(groupId);
         } else {
           removeGroup(groupId);
         }
@@ -128,7 +125,7 @@ public final class Catalog {
         yield ACCEPTED;
       }
       case CatalogChange.ChangeConnector update ->
-          connectors.apply(clusterId, featureLevel, update.name(), update.change());
+          connectors.apply(clusterId, update.name(), update.change());
     };
   }
 
@@ -239,12 +236,9 @@ public final class Catalog {
    * Keeps the names of the writers that may still commit, for the next start to fence. The groups
    * of the sink's predecessors would hold back retention again, so they become inactive.
    */
-  private void removeSinkGroup(String groupId, int featureLevel) {
+  private void removeSinkGroup(String groupId) {
     GroupRecord removed = getGroup(groupId);
     removeGroup(groupId);
-    if (featureLevel < WRITER_RETAINING_LEVEL) {
-      return;
-    }
     String sinkId = SinkGroups.removeClusterId(groupId);
     groups.replaceAll(
         (id, group) ->
@@ -292,8 +286,8 @@ public final class Catalog {
     }
 
     @Override
-    public void removeSinkGroup(String groupId, int featureLevel) {
-      Catalog.this.removeSinkGroup(groupId, featureLevel);
+    public void removeSinkGroup(String groupId) {
+      Catalog.this.removeSinkGroup(groupId);
     }
   }
 }

@@ -1,6 +1,5 @@
 package dev.ebb.cluster.catalog;
 
-import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.Outcome;
 import dev.ebb.cluster.catalog.Connector.State;
 import java.util.List;
@@ -17,9 +16,6 @@ final class ConnectorTable {
   /** All running connectors are announced to the workers in one message. */
   private static final int MAX_TOTAL_BYTES = 4 << 20;
 
-  private static final int REWIND_ID_LEVEL = Revision.V5.getNumber();
-  private static final int LASTING_OWNER_LEVEL = Revision.V5.getNumber();
-
   private static final Outcome ACCEPTED = new Outcome.Accepted();
   private static final Outcome OUTDATED = new Outcome.Rejected("the connector has changed");
 
@@ -29,7 +25,7 @@ final class ConnectorTable {
 
     Outcome addOffsets(String groupId, long timeMs, List<CommittedOffset> offsets);
 
-    void removeSinkGroup(String groupId, int featureLevel);
+    void removeSinkGroup(String groupId);
   }
 
   private final Map<String, Connector> connectors = new TreeMap<>();
@@ -61,10 +57,10 @@ final class ConnectorTable {
         .anyMatch(definition -> !definition.isSource() && definition.topic().equals(topic));
   }
 
-  Outcome apply(String clusterId, int featureLevel, String name, ConnectorChange change) {
+  Outcome apply(String clusterId, String name, ConnectorChange change) {
     Connector connector = connectors.get(name);
     if (change instanceof ConnectorChange.Start start) {
-      return startConnector(connector, start, featureLevel);
+      return startConnector(connector, start);
     }
     if (change instanceof ConnectorChange.Restore(Connector restored)) {
       return storeConnector(restored);
@@ -76,8 +72,8 @@ final class ConnectorTable {
     return switch (change) {
       case ConnectorChange.Release(long commandId) -> releaseConnector(connector, commandId);
       case ConnectorChange.Stop() -> storeConnector(connector.markStopped(State.STOPPED));
-      case ConnectorChange.Remove() -> removeConnector(connector, groupId, featureLevel);
-      case ConnectorChange.Rewind rewind -> rewindSource(connector, rewind, featureLevel);
+      case ConnectorChange.Remove() -> removeConnector(connector, groupId);
+      case ConnectorChange.Rewind rewind -> rewindSource(connector, rewind);
       case ConnectorChange.Skip skip -> skipRecords(connector, skip);
       case ConnectorChange.PrepareSource prepare -> prepareSource(connector, prepare);
       case ConnectorChange.PrepareSink prepare -> prepareSink(connector, groupId, prepare);
@@ -86,8 +82,7 @@ final class ConnectorTable {
     };
   }
 
-  private Outcome startConnector(
-      @Nullable Connector previous, ConnectorChange.Start start, int featureLevel) {
+  private Outcome startConnector(@Nullable Connector previous, ConnectorChange.Start start) {
     ConnectorDefinition definition = start.definition();
     if (!hasSpaceFor(definition)) {
       return new Outcome.Rejected(
@@ -108,8 +103,7 @@ final class ConnectorTable {
       return new Outcome.Rejected("another connector is named '" + definition.name() + "'");
     }
     // A stopped connector's progress is still its owner's.
-    boolean isOwned =
-        previous.isRunning() || (featureLevel >= LASTING_OWNER_LEVEL && replaced.owner() != null);
+    boolean isOwned = previous.isRunning() || replaced.owner() != null;
     if (isOwned
         && !start.isAdministrator()
         && !Objects.equals(replaced.owner(), definition.owner())) {
@@ -157,7 +151,7 @@ final class ConnectorTable {
     return isAttached ? storeConnector(connector.markStopped(State.RELEASED)) : ACCEPTED;
   }
 
-  private Outcome removeConnector(Connector connector, String groupId, int featureLevel) {
+  private Outcome removeConnector(Connector connector, String groupId) {
     if (connector.isRunning()) {
       return new Outcome.Rejected(
           "the connector '" + connector.getName() + "' runs; stop it first");
@@ -167,13 +161,12 @@ final class ConnectorTable {
     }
     connectors.remove(connector.getName());
     if (!connector.definition().isSource()) {
-      groups.removeSinkGroup(groupId, featureLevel);
+      groups.removeSinkGroup(groupId);
     }
     return ACCEPTED;
   }
 
-  private Outcome rewindSource(
-      Connector connector, ConnectorChange.Rewind rewind, int featureLevel) {
+  private Outcome rewindSource(Connector connector, ConnectorChange.Rewind rewind) {
     if (!connector.definition().isSource()) {
       return new Outcome.Rejected(
           "'" + connector.getName() + "' is a sink; only a source can be rewound");
@@ -185,7 +178,7 @@ final class ConnectorTable {
             connector.state(),
             rewind.timeMs(),
             connector.assignment(),
-            featureLevel < REWIND_ID_LEVEL ? 0 : rewind.revision());
+            rewind.revision());
     return connector.isRunning()
         ? restartConnector(rewound, connector.definition(), rewind.revision())
         : storeConnector(rewound);

@@ -2,7 +2,6 @@ package dev.ebb.cluster.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.Outcome;
 import java.time.Duration;
 import java.util.List;
@@ -29,13 +28,7 @@ class CatalogTest {
     update("group", 1, 2, 0, createOffset(0, 6));
 
     assertThat(update("group", 0, 1, 0, createOffset(0, 5)).isAccepted()).isFalse();
-    assertThat(
-            catalog
-                .apply(
-                    "cluster",
-                    Revision.LATEST.getNumber(),
-                    new CatalogChange.DeleteGroup("group", 1))
-                .isAccepted())
+    assertThat(catalog.apply("cluster", new CatalogChange.DeleteGroup("group", 1)).isAccepted())
         .isFalse();
     assertThat(getOffsets(catalog, "group")).containsExactly(createOffset(0, 6));
   }
@@ -65,7 +58,6 @@ class CatalogTest {
     var generation = new Generation(1, "consumer", "", List.of());
     catalog.apply(
         "cluster",
-        Revision.LATEST.getNumber(),
         new CatalogChange.UpdateGroup(
             "group", 0, 1, 0, generation, List.of(createOffset(1, 5)), /* owner= */ null));
     assertThat(catalog.answer(new CatalogQuery.FindUnreadOffsets("topic", List.of(0, 1, 2), 0)))
@@ -94,7 +86,6 @@ class CatalogTest {
       CommittedOffset... offsets) {
     return catalog.apply(
         "cluster",
-        Revision.LATEST.getNumber(),
         new CatalogChange.UpdateGroup(
             groupId,
             expectedRevision,

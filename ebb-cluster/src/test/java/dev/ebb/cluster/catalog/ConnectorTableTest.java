@@ -72,17 +72,6 @@ class ConnectorTableTest {
   }
 
   @Test
-  void decidesOnAStoppedConnectorAsTheEarlierReleaseDoesAtItsFeatureLevel() {
-    startSink(false, 1);
-    applyChange("sink", new ConnectorChange.Stop());
-    var start =
-        new CatalogChange.ChangeConnector(
-            "sink", createStart("sink", ConnectorDefinition.KAFKA_SINK, false, "other", 2));
-
-    assertThat(catalog.apply("cluster", Revision.V4.getNumber(), start).isAccepted()).isTrue();
-  }
-
-  @Test
   void keepsTheRewindOfAStoppedSourceUntilItsNextPreparation() {
     startSource("source", 1);
     applyChange("source", new ConnectorChange.Stop());
@@ -171,9 +160,7 @@ class ConnectorTableTest {
         new CatalogQuery.FindUnreadOffsets("topic", List.of(0), Duration.ofDays(100).toMillis());
 
     assertThat(catalog.answer(query)).isEqualTo(new CatalogAnswer.UnreadOffsets(List.of(4L)));
-    assertThat(
-            catalog.apply(
-                "cluster", Revision.LATEST.getNumber(), new CatalogChange.DeleteGroup(GROUP_ID, 1)))
+    assertThat(catalog.apply("cluster", new CatalogChange.DeleteGroup(GROUP_ID, 1)))
         .isEqualTo(Catalog.SINK_RUNS);
     assertThat(applyChange("sink", new ConnectorChange.Remove())).isFalse();
 
@@ -191,7 +178,6 @@ class ConnectorTableTest {
     assertThat(
             catalog.apply(
                 "cluster",
-                Revision.V5.getNumber(),
                 removesConnector
                     ? new CatalogChange.ChangeConnector("sink", new ConnectorChange.Remove())
                     : new CatalogChange.DeleteGroup(GROUP_ID, 2)))
@@ -203,24 +189,11 @@ class ConnectorTableTest {
   }
 
   @Test
-  void removesTheWholeGroupAtFeatureLevelFour() {
-    stopSinkWithWriter();
-    catalog.apply(
-        "cluster",
-        Revision.V4.getNumber(),
-        new CatalogChange.ChangeConnector("sink", new ConnectorChange.Remove()));
-
-    assertThat(catalog.createSnapshot()).isEqualTo(Catalog.Snapshot.EMPTY);
-  }
-
-  @Test
   void releasesThePredecessorsRetentionWithARemovedSink() {
     String predecessorId = SinkGroups.getGroupId("original", "topic", "target");
     List<CommittedOffset> offsets = List.of(new CommittedOffset("topic", 0, 4, "4"));
     catalog.apply(
-        "cluster",
-        Revision.V5.getNumber(),
-        new CatalogChange.UpdateGroup(predecessorId, 0, 1, NOW_MS, null, offsets, null));
+        "cluster", new CatalogChange.UpdateGroup(predecessorId, 0, 1, NOW_MS, null, offsets, null));
     startSink(true, 1);
     applyChange("sink", new ConnectorChange.Stop());
     assertThat(findUnreadOffset()).isEqualTo(4);
@@ -263,10 +236,7 @@ class ConnectorTableTest {
   }
 
   private boolean applyChange(String name, ConnectorChange change) {
-    return catalog
-        .apply(
-            "cluster", Revision.LATEST.getNumber(), new CatalogChange.ChangeConnector(name, change))
-        .isAccepted();
+    return catalog.apply("cluster", new CatalogChange.ChangeConnector(name, change)).isAccepted();
   }
 
   private Connector getConnector() {

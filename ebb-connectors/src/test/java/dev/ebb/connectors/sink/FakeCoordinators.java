@@ -2,7 +2,6 @@ package dev.ebb.connectors.sink;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.Outcome;
 import dev.ebb.cluster.catalog.Catalog;
 import dev.ebb.cluster.catalog.CatalogAnswer;
@@ -44,10 +43,7 @@ final class FakeCoordinators {
 
   void changeConnector(ConnectorChange change) {
     assertThat(
-            catalog.apply(
-                FakeTarget.CLUSTER_ID,
-                Revision.LATEST.getNumber(),
-                new CatalogChange.ChangeConnector("sink", change)))
+            catalog.apply(FakeTarget.CLUSTER_ID, new CatalogChange.ChangeConnector("sink", change)))
         .isEqualTo(new Outcome.Accepted());
   }
 
@@ -74,8 +70,7 @@ final class FakeCoordinators {
       @Override
       public CompletableFuture<Outcome> changeCatalog(CatalogChange change) {
         return CompletableFuture.supplyAsync(
-                () -> catalog.apply(FakeTarget.CLUSTER_ID, Revision.LATEST.getNumber(), change),
-                network)
+                () -> catalog.apply(FakeTarget.CLUSTER_ID, change), network)
             .thenApplyAsync(outcome -> outcome, network);
       }
     };

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import dev.ebb.api.compat.Revision;
 import dev.ebb.api.sink.TransactionalSink.Position;
 import dev.ebb.cluster.catalog.CatalogChange;
 import dev.ebb.cluster.catalog.CommittedOffset;
@@ -259,7 +258,6 @@ class SinkPreparationTest {
         List.of(new CommittedOffset(FakeCoordinators.TOPIC, 0, offset, metadata));
     coordinators.catalog.apply(
         FakeTarget.CLUSTER_ID,
-        Revision.LATEST.getNumber(),
         new CatalogChange.UpdateGroup(groupId, 0, 1, 0, null, offsets, null));
   }
 

@@ -1,6 +1,5 @@
 package dev.ebb.coordinator.history;
 
-import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.control.ControlMessage;
@@ -47,7 +46,6 @@ public final class HistoryVerifier implements AutoCloseable {
   private static final Duration MIN_STORE_IDLE_DURATION = Duration.ofSeconds(5);
 
   private static final Duration UPLOAD_TIMEOUT = Duration.ofSeconds(30);
-  private static final int UPLOAD_RECORD_LEVEL = Revision.V5.getNumber();
 
   private final EventLoop loop;
   private final ClusterState state;
@@ -361,8 +359,7 @@ public final class HistoryVerifier implements AutoCloseable {
 
   /** Tells the next leader, which may be elected while the object store is down. */
   private void recordUpload(int lastGeneration) {
-    if (state.getFeatureLevel() >= UPLOAD_RECORD_LEVEL
-        && !state.getMembership().listUnrecordedNodes(lastGeneration).isEmpty()) {
+    if (!state.getMembership().listUnrecordedNodes(lastGeneration).isEmpty()) {
       var _ = metadata.submit(new Command.RecordUpload(lastGeneration));
     }
   }

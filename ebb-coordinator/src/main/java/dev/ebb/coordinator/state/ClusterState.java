@@ -30,7 +30,6 @@ import dev.ebb.cluster.metadata.Member;
 import dev.ebb.cluster.metadata.Ownership;
 import dev.ebb.cluster.metadata.RecoveryStep;
 import dev.ebb.cluster.metadata.Segment;
-import dev.ebb.cluster.metadata.compat.MetadataDecoders;
 import dev.ebb.log.LogDirectory;
 import dev.ebb.planner.RateHistory;
 import java.util.List;
@@ -42,20 +41,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The cluster's metadata. The same commands in the same order give the same state. */
 public final class ClusterState {
-  private static final int RECOVERY_ORIGIN_LEVEL = Revision.V5.getNumber();
-
   private static final VersionedCodec<Snapshot> SNAPSHOT_CODEC =
-      new VersionedCodec<>(
-          "coordinator snapshot",
-          10,
-          Snapshot.class,
-          Map.of(
-              7,
-              MetadataDecoders.createCodec(Snapshot.class, Revision.V1)::decode,
-              8,
-              MetadataDecoders.createCodec(Snapshot.class, Revision.V2)::decode,
-              9,
-              MetadataDecoders.createCodec(Snapshot.class, Revision.V3)::decode));
+      new VersionedCodec<>("coordinator snapshot", 10, Snapshot.class);
 
   private static final String RECOVERY_REASON = "the metadata is being recovered";
 
@@ -74,7 +61,7 @@ public final class ClusterState {
   private Command.RecordCosts costs;
   private RetentionClock retentionClock;
 
-  /** It is 0 until a release with feature levels has run the cluster. */
+  /** It is 0 until the first leader sets it. */
   private int featureLevel;
 
   /** The latest value of each member, route and ownership record that has changed. */
@@ -173,7 +160,7 @@ public final class ClusterState {
           && state.catalog.listConnectors().contains(connector.withoutSettings())) {
         var restore = new ConnectorChange.Restore(connector);
         var change = new CatalogChange.ChangeConnector(connector.getName(), restore);
-        state.catalog.apply(state.clusterId, state.featureLevel, change);
+        state.catalog.apply(state.clusterId, change);
       }
     }
     List<RecoveryStep> parts = RecoveryStep.splitSnapshot(state.createSnapshot());
@@ -244,14 +231,14 @@ public final class ClusterState {
       case Command.DrainMember drain -> drainMember(drain.member(), drain.isStopping());
       case Command.CancelDrain cancel -> membership.uncordon(cancel.member());
       case Command.ChangeLog change -> changeLog(change.change());
-      case Command.ChangeCatalog change -> catalog.apply(clusterId, featureLevel, change.change());
+      case Command.ChangeCatalog change -> catalog.apply(clusterId, change.change());
       case Command.AssignTask assign -> ownerships.assign(assign);
       case Command.TransferTask transfer -> ownerships.transfer(transfer);
       case Command.RetainTask retain -> ownerships.retain(retain);
       case Command.CommitCheckpoint commit -> commitCheckpoint(commit);
       case Command.CommitCheckpoints(var commits) -> commitCheckpoints(commits);
       case Command.AdvanceOpenRanges advance -> ownerships.advanceOpenRanges(advance);
-      case Command.AllocateWorker allocate -> membership.allocate(allocate.node(), featureLevel);
+      case Command.AllocateWorker allocate -> membership.allocate(allocate.node());
       case Command.ReleaseWorker release -> releaseWorker(release.node());
       case Command.SetWorkerCount change -> setWorkerCount(change.workerCount());
       case Command.RecordCrash crash -> ownerships.recordCrash(crash);
@@ -399,10 +386,8 @@ public final class ClusterState {
     recovery.beginRecovery(
         version,
         install.timeMs(),
-        featureLevel < RECOVERY_ORIGIN_LEVEL
-            ? null
-            : new RecoveryProgress.Origin(
-                membership.getMembers().stream().map(Member::descriptor).toList(), hadOldRaftLog));
+        new RecoveryProgress.Origin(
+            membership.getMembers().stream().map(Member::descriptor).toList(), hadOldRaftLog));
     version = recovery.getFirstVersion();
   }
 
@@ -464,21 +449,10 @@ public final class ClusterState {
     if (hasLog && membership.isFenced(incarnation)) {
       return reject(incarnation + " is fenced");
     }
-    int maxFeatureLevel = join.descriptor().maxFeatureLevel();
-    // The logged joins of the releases before the first level have no maxFeatureLevel.
-    if (featureLevel > FeatureLevel.FIRST.getNumber() && maxFeatureLevel < featureLevel) {
+    if (join.descriptor().maxFeatureLevel() < featureLevel) {
       return reject(incarnation.node() + " does not support feature level " + featureLevel);
     }
     Outcome outcome = membership.join(join);
-    Deployment deployment = deployments.getCurrent();
-    if (outcome.isAccepted()
-        && featureLevel == 0
-        && deployment != null
-        && deployment.hasLegacyForm()) {
-      // No node can return to a release without levels, so the first later one sets the level.
-      FeatureLevel.adopt(maxFeatureLevel);
-      featureLevel = maxFeatureLevel;
-    }
     if (outcome.isAccepted() && join.descriptor().isWorker() && !hasLog) {
       logs.createLog(incarnation);
     }

@@ -27,9 +27,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The latest incarnation of every node, and which nodes are allocated as workers. */
 public final class Membership {
-  /** Below this level any node can be allocated, since all coordinators must decide alike. */
-  private static final int ROLE_CHECK_LEVEL = Revision.V5.getNumber();
-
   private final SortedMap<NodeId, Member> members = new TreeMap<>();
   private final Set<NodeId> allocatedNodes = new TreeSet<>();
   private final Set<NodeId> releasedNodes = new TreeSet<>();
@@ -304,13 +301,10 @@ public final class Membership {
         .forEach(member -> put(new Member(member.descriptor(), ++lastGeneration, Status.FENCED)));
   }
 
-  Outcome allocate(NodeId node, int featureLevel) {
+  Outcome allocate(NodeId node) {
     // A leader selects a coordinator that has not joined yet, since that may be a worker too.
     Member member = members.get(node);
-    if (featureLevel >= ROLE_CHECK_LEVEL
-        && member != null
-        && member.status() != Status.FENCED
-        && !member.descriptor().isWorker()) {
+    if (member != null && member.status() != Status.FENCED && !member.descriptor().isWorker()) {
       return reject(node + " is not a worker");
     }
     markAllocated(node);

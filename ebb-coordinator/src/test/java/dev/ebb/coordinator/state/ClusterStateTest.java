@@ -253,14 +253,6 @@ class ClusterStateTest {
     assertAccepted(new Join(descriptor, 0, false));
     assertThat(state.getMembership().getAllocatedNodes()).doesNotContain(node);
 
-    assertThat(
-            ClusterState.fromSnapshot(state.createSnapshot())
-                .getMembership()
-                .allocate(node, 4)
-                .isAccepted())
-        .as("as in release 0.4.0")
-        .isTrue();
-    assertAccepted(new Command.RaiseFeatureLevel(5));
     assertRejected(new AllocateWorker(node));
     assertThat(state.getMembership().getAllocatedNodes()).doesNotContain(node);
 
@@ -328,21 +320,6 @@ class ClusterStateTest {
         .contains(C.node().toString(), "do not support");
     assertThat(state.apply(new Command.RaiseFeatureLevel(level - 1)).isAccepted()).isFalse();
     assertThat(state.getFeatureLevel()).isEqualTo(level);
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {4, 5})
-  void takesTheFeatureLevelOfTheFirstNodeThatHasOne(int firstLevel) {
-    state = new ClusterState();
-    Deployment first = createDeployment(2);
-    assertAccepted(new Deploy("first", first.withLayout(first.layout().withFirstBinaryVersion(0))));
-    joinWithLevel(A, 0);
-    state = ClusterState.fromSnapshot(state.createSnapshot());
-
-    joinWithLevel(B, firstLevel);
-    joinWithLevel(C, 5);
-
-    assertThat(state.getFeatureLevel()).isEqualTo(firstLevel);
   }
 
   /** A recovery installs a snapshot from before a raise, which the running nodes have adopted. */

@@ -1,6 +1,5 @@
 package dev.ebb.gateway.kafka;
 
-import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.Outcome;
 import dev.ebb.cluster.catalog.Catalog;
 import dev.ebb.cluster.catalog.CatalogAnswer;
@@ -49,7 +48,7 @@ public final class FakeCatalog implements CatalogClient {
   @Override
   public CompletableFuture<Outcome> changeCatalog(CatalogChange change) {
     return CompletableFuture.supplyAsync(
-        () -> catalog.apply("cluster", Revision.LATEST.getNumber(), change),
+        () -> catalog.apply("cluster", change),
         areChangesDelayed ? delayedChanges::add : this::runOnLeader);
   }
 

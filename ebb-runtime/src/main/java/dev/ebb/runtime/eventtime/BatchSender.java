@@ -6,9 +6,6 @@ import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
-import dev.ebb.api.codec.RevisionCodec;
-import dev.ebb.api.compat.Revision;
-import dev.ebb.api.compat.Since;
 import java.util.List;
 
 /** Who has sent all records of a batch. */
@@ -21,11 +18,7 @@ public sealed interface BatchSender permits SourceReport, BatchSender.Producer {
    * @param activeDurationMs the span of the batch's timestamps, less the longest gap between them
    */
   record Producer(
-      long id,
-      long timestampMs,
-      long activeDurationMs,
-      @Since(Revision.V5) int recordCount,
-      @Since(Revision.V5) boolean isForwarded)
+      long id, long timestampMs, long activeDurationMs, int recordCount, boolean isForwarded)
       implements BatchSender {
     /** The id of the test driver, which no network fault can cut off. */
     public static final long IN_PROCESS_ID = -1;
@@ -33,8 +26,7 @@ public sealed interface BatchSender permits SourceReport, BatchSender.Producer {
     /** This id and all higher ones stand for connections. */
     public static final long MIN_CONNECTION_ID = Long.MAX_VALUE - 0xffff_ffffL;
 
-    /** From level 5 on, the record count and {@code isForwarded} follow. */
-    private static final Codec<Producer> CODEC = new RevisionCodec<>(Producer.class, Revision.V4);
+    private static final Codec<Producer> CODEC = Codecs.ofRecord(Producer.class);
 
     /** A report starts with its source's id, which is never this one. */
     private static final long MARKER = -1;
@@ -63,18 +55,6 @@ public sealed interface BatchSender permits SourceReport, BatchSender.Producer {
     public Producer describePart(List<Message> messages) {
       return of(id, isForwarded, messages);
     }
-
-    private static Producer decode(Decoder decoder) {
-      Producer first = CODEC.decode(decoder);
-      return decoder.getRemaining() == 0
-          ? first
-          : new Producer(
-              first.id,
-              first.timestampMs,
-              first.activeDurationMs,
-              Codecs.INT.decode(decoder),
-              Codecs.BOOLEAN.decode(decoder));
-    }
   }
 
   /**
@@ -95,7 +75,7 @@ public sealed interface BatchSender permits SourceReport, BatchSender.Producer {
   static BatchSender decodeSender(Bytes encoded) {
     var decoder = new Decoder(encoded);
     return Codecs.LONG.decode(decoder) == Producer.MARKER
-        ? Producer.decode(decoder)
+        ? Producer.CODEC.decode(decoder)
         : SourceReport.CODEC.decode(new Decoder(encoded));
   }
 
@@ -105,8 +85,6 @@ public sealed interface BatchSender permits SourceReport, BatchSender.Producer {
       case Producer producer -> {
         Codecs.LONG.encode(Producer.MARKER, encoder);
         Producer.CODEC.encode(producer, encoder);
-        Codecs.INT.encode(producer.recordCount, encoder);
-        Codecs.BOOLEAN.encode(producer.isForwarded, encoder);
       }
     }
   }

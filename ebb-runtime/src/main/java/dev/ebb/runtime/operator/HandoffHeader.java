@@ -18,7 +18,7 @@ public final class HandoffHeader {
   private HandoffHeader() {}
 
   static int ofRecord(int linkIndex) {
-    return 2 * linkIndex;
+    return 2 * linkIndex; // The lowest bit is unused. Stored dead letters have this form.
   }
 
   /** Returns the {@code header} of a record that its {@link RecordOrigin} follows. */
@@ -79,9 +79,5 @@ public final class HandoffHeader {
 
   public static long getLinkIndex(long header) {
     return (header & ~FLAGS) >>> 1;
-  }
-
-  public static boolean isWatermark(long header) {
-    return (header & 1) != 0;
   }
 }

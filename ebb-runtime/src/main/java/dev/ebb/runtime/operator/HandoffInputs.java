@@ -99,15 +99,13 @@ final class HandoffInputs {
       return;
     }
     if (reader == null) {
-      if (!HandoffHeader.isWatermark(header)) {
-        chain.orphans.addHandoff(linkIndex, encoded, senderVersion);
-      }
+      chain.orphans.addHandoff(linkIndex, encoded, senderVersion);
       return;
     }
     try {
       if (HandoffHeader.isEndOfRows(header)) {
         reader.readEndOfRows(decoder, senderVersion, position);
-      } else if (!HandoffHeader.isWatermark(header)) { // Only old backups have such handoffs.
+      } else {
         reader.readRecord(
             encoded.array(),
             encoded.offset() + encoded.length() - decoder.getRemaining(),
@@ -117,7 +115,7 @@ final class HandoffInputs {
             origin);
       }
     } catch (Exception | AssertionError e) {
-      if (HandoffHeader.isWatermark(header) || !reader.tryRejectRecord(senderVersion, e)) {
+      if (!reader.tryRejectRecord(senderVersion, e)) {
         reader.getTarget().rejectInput(encoded, e);
       }
     }

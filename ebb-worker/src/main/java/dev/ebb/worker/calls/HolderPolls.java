@@ -1,7 +1,5 @@
 package dev.ebb.worker.calls;
 
-import dev.ebb.api.compat.FeatureLevel;
-import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.Address;
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.TaskId;
@@ -23,7 +21,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Polls the earlier owners of one running task, until none has a call of it left. */
 public final class HolderPolls implements AutoCloseable {
-  private static final Revision POLLING_LEVEL = Revision.V5;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
 
   /** The task's calls wait for a holder's first answer during this many polls. */
@@ -74,9 +71,8 @@ public final class HolderPolls implements AutoCloseable {
 
   private void addHolder(Incarnation holder) {
     Address address = context.addressFinder.apply(holder);
-    if (address != null
-        && !FeatureLevel.getActive().isBefore(POLLING_LEVEL)
-        && polledHolders.add(holder)) {
+    if (address != null && polledHolders.add(holder)) {
+
       holders.add(holder);
       pollers.add(new Poller(holder, address));
     }

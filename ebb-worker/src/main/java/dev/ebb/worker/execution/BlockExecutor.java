@@ -1,6 +1,5 @@
 package dev.ebb.worker.execution;
 
-import dev.ebb.api.compat.Revision;
 import dev.ebb.runtime.keyed.TaskState;
 import dev.ebb.runtime.operator.BoundedOutput;
 import dev.ebb.runtime.operator.CallGuard;
@@ -405,7 +404,6 @@ public final class BlockExecutor {
         binding.getVersion(),
         checksums,
         skippedCalls,
-        Revision.LATEST,
         effects,
         externalValues.listReplacementCounts());
   }

@@ -18,11 +18,9 @@ public final class BlockCodec implements Codec<Block> {
   private static final int NEXT_BATCH = 1;
   private static final int DERIVED = 2;
 
-  private final Revision revision;
   private final Codec<Input.Derived> derivedCodec;
 
   public BlockCodec(Revision revision) {
-    this.revision = revision;
     derivedCodec = new RevisionCodec<>(Input.Derived.class, revision);
   }
 
@@ -31,8 +29,7 @@ public final class BlockCodec implements Codec<Block> {
     encoder.writeVarLong(block.number());
     encoder.writeVarLong(block.timeMs());
     SliceCodec.encodeSlices(selectInputs(block, Input.Slice.class), block.timeMs(), encoder);
-    ProducedCodec.encodeBatches(
-        selectInputs(block, Input.Produced.class), block.timeMs(), revision, encoder);
+    ProducedCodec.encodeBatches(selectInputs(block, Input.Produced.class), block.timeMs(), encoder);
     encoder.writeVarLong(block.inputs().size());
     for (Input input : block.inputs()) {
       switch (input) {
@@ -51,8 +48,7 @@ public final class BlockCodec implements Codec<Block> {
     long number = decoder.readVarLong();
     long timeMs = decoder.readVarLong();
     Iterator<Input.Slice> slices = SliceCodec.decodeSlices(decoder, timeMs).iterator();
-    Iterator<Input.Produced> batches =
-        ProducedCodec.decodeBatches(decoder, timeMs, revision).iterator();
+    Iterator<Input.Produced> batches = ProducedCodec.decodeBatches(decoder, timeMs).iterator();
     var inputs = new ArrayList<Input>();
     for (int count = decoder.readLength(); count > 0; count--) {
       int kind = decoder.readByte();

@@ -9,7 +9,6 @@ import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.io.VersionedCodec;
 import dev.ebb.log.LogPart;
-import dev.ebb.worker.format.compat.Version4RecordDecoder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -30,8 +29,7 @@ public final class LogParts {
   private static final int LARGE_RECORD_BYTES = 8 << 10;
 
   private static final VersionedCodec<LogRecord> FORMAT =
-      new VersionedCodec<>(
-          "a log part", 7, LogParts::createCodec, Map.of(6, createCodec(Revision.V3)::decode));
+      new VersionedCodec<>("a log part", 7, LogParts::createCodec, Map.of());
 
   private final UnaryOperator<Bytes> compressor;
   private final List<LogPart> parts = new ArrayList<>();
@@ -57,12 +55,7 @@ public final class LogParts {
     var records = new ArrayList<LogRecord>();
     for (Bytes payload : payloads) {
       var decoder = new Decoder(Compression.decompress(payload));
-      int version = decoder.readByte();
-      if (version == 4) {
-        records.add(Version4RecordDecoder.decodeRecord(decoder));
-      } else {
-        decodePart(decoder, version, getTag(task), records);
-      }
+      decodePart(decoder, decoder.readByte(), getTag(task), records);
     }
     return records;
   }

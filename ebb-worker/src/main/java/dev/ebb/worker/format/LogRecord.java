@@ -15,7 +15,6 @@ public record LogRecord(List<Block> blocks, List<Checksums> checksums) {
   /**
    * A checksum of each stage's outputs from one block, and the version of the pipeline that ran it.
    *
-   * @param revision the behavior that ran the block, which a replay must follow
    * @param effects if present, the logged block's slices may lack their records
    * @param replacementCounts omits the external values of which the block has seen no replacement
    */
@@ -24,7 +23,6 @@ public record LogRecord(List<Block> blocks, List<Checksums> checksums) {
       int version,
       int[] values,
       List<SkippedCall> skippedCalls,
-      Revision revision,
       @Nullable BlockChangelog effects,
       @Since(Revision.V6) List<ReplacementCount> replacementCounts) {}
 

@@ -3,7 +3,6 @@ package dev.ebb.worker.format;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
-import dev.ebb.api.compat.Revision;
 import dev.ebb.worker.topic.ProducerBatch;
 import dev.ebb.worker.topic.RecordFingerprint;
 import java.util.ArrayList;
@@ -14,12 +13,9 @@ import java.util.List;
  * records are {@link Input.Parsed}, so their headers are written as differences.
  */
 final class ProducedCodec {
-  private static final Revision FORWARDED_FLAG_REVISION = Revision.V5;
-
   private ProducedCodec() {}
 
-  static void encodeBatches(
-      List<Input.Produced> inputs, long blockTimeMs, Revision revision, Encoder encoder) {
+  static void encodeBatches(List<Input.Produced> inputs, long blockTimeMs, Encoder encoder) {
     encoder.writeVarLong(inputs.size());
     long producerId = 0;
     for (Input.Produced input : inputs) {
@@ -35,13 +31,11 @@ final class ProducedCodec {
       encoder.writeSignedVarLong(blockTimeMs - batch.lastRecord().timestampMs());
       encoder.writeInt(batch.lastRecord().checksum());
       encoder.writeSignedVarLong(input.originTimeMs() - blockTimeMs);
-      if (hasForwardedFlag(revision)) {
-        Codecs.BOOLEAN.encode(input.isForwarded(), encoder);
-      }
+      Codecs.BOOLEAN.encode(input.isForwarded(), encoder);
     }
   }
 
-  static List<Input.Produced> decodeBatches(Decoder decoder, long blockTimeMs, Revision revision) {
+  static List<Input.Produced> decodeBatches(Decoder decoder, long blockTimeMs) {
     var inputs = new ArrayList<Input.Produced>();
     long producerId = 0;
     for (int count = decoder.readLength(); count > 0; count--) {
@@ -58,14 +52,8 @@ final class ProducedCodec {
               new RecordFingerprint(blockTimeMs - decoder.readSignedVarLong(), decoder.readInt()));
       inputs.add(
           new Input.Produced(
-              batch,
-              blockTimeMs + decoder.readSignedVarLong(),
-              hasForwardedFlag(revision) && Codecs.BOOLEAN.decode(decoder)));
+              batch, blockTimeMs + decoder.readSignedVarLong(), Codecs.BOOLEAN.decode(decoder)));
     }
     return inputs;
-  }
-
-  private static boolean hasForwardedFlag(Revision revision) {
-    return !revision.isBefore(FORWARDED_FLAG_REVISION);
   }
 }

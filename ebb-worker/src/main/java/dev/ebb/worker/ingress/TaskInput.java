@@ -209,7 +209,7 @@ public final class TaskInput {
     if (clients.hasMoved() && hasRecentOutage) {
       stalls.expectMisdirectedProducers();
     }
-    stalls.continueFailoverWait(restored.getFailoverWait());
+    stalls.continueFailoverWait(restored.failoverWait());
     ingress.getForwardedProducers().restoreHandover(restored.forwardedProducers());
     long timeMs = inbox.readTimeMs(task.loop().getWallTimeMs());
     task.callGuard().addRecordsToSkip(restored.recordsToSkip());

@@ -5,7 +5,6 @@ import dev.ebb.cluster.io.ObjectRange;
 import dev.ebb.cluster.io.ObjectStore;
 import dev.ebb.state.RunFile;
 import dev.ebb.worker.format.TaskSnapshot;
-import dev.ebb.worker.ownership.compat.ManifestDecoders;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -17,7 +16,7 @@ public record Manifest(TaskSnapshot snapshot, List<RunFile> runs, List<ObjectRan
   public static final Manifest EMPTY = new Manifest(TaskSnapshot.EMPTY, List.of());
 
   private static final ObjectFormat<Manifest> FORMAT =
-      new ObjectFormat<>("the manifest", 6, Manifest.class, ManifestDecoders.BY_VERSION);
+      new ObjectFormat<>("the manifest", 6, Manifest.class);
 
   public Manifest(TaskSnapshot snapshot, List<RunFile> runs) {
     this(snapshot, runs, List.of());

@@ -291,7 +291,7 @@ final class TaskRecovery implements AutoCloseable {
       task.getInput().restoreTransientState(transientState);
       task.getInput()
           .watchPreviousOwners(
-              new FailedOwners(worker, transientState.getFailoverWait().failedNodes(), List.of()));
+              new FailedOwners(worker, transientState.failoverWait().failedNodes(), List.of()));
       task.getReplay().serveBeforeBacklog(Objects.requireNonNull(promotion).onServing());
     }
     task.getReplay().markEndOfLog();

@@ -1,7 +1,5 @@
 package dev.ebb.worker.standby;
 
-import dev.ebb.api.compat.FeatureLevel;
-import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.io.Connection;
 import dev.ebb.cluster.io.EventLoop;
@@ -31,7 +29,6 @@ final class StandbyLink implements Receiver<StandbyMessage> {
   private static final long CUT_EXECUTION_NANOS = Duration.ofMillis(300).toNanos();
 
   private static final int MAX_CUTS_PER_TICK = 24;
-  private static final Revision EXTERNAL_VALUES_LEVEL = Revision.V5;
 
   private final Incarnation holder;
   private final Connection<StandbyMessage> connection;
@@ -87,8 +84,7 @@ final class StandbyLink implements Receiver<StandbyMessage> {
 
   /** The feeds cut together, so that their deltas leave in one burst, but stall no wave. */
   void tick(long nowNanos) {
-    if (sentValueCount < knownValues.size()
-        && !FeatureLevel.getActive().isBefore(EXTERNAL_VALUES_LEVEL)) {
+    if (sentValueCount < knownValues.size()) {
       send(new StandbyMessage.ExternalValue(knownValues.get(sentValueCount++)));
     }
     if (scans.tryStartScan(feeds.size())) {
