@@ -15,7 +15,7 @@
 - **Remains.** In a later chain, a checkpoint of the second release does not show whether 7 was 0.1.0's 7L or its own 7. Guessing would merge the keys of clusters that never ran 0.1.0.
   Both releases also write the same layout for a first version, and a source's task could pass its origin on only through a new logged input. A refusal would hit every cluster of the second release.
   Such a key has the state that it had in that release. State that it has hidden under a time in another task also stays hidden.
-- **Test.** `LegacyKeysTest`, `StoredKeysTest`, `Version4ManifestTest`, `ExactValuesIT`.
+- **Test.** `LegacyKeysTest`, `StoredKeysTest`, `ExactValuesIT`.
 - **Cost.** In marked tasks, a scan of each string key, a second encoding of each JSON key, and a few reads per batch for a key whose encodings differ; not measured. Snapshots of marked tasks have one more schema entry.
 
 **A second attempt at what remains.** A `Timestamp` key with state of both releases now [stops its task](json-key-order.md). For the ambiguous keys, the two releases' tables, schema histories and

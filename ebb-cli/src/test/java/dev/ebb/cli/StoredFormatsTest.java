@@ -47,7 +47,6 @@ class StoredFormatsTest {
       strings = {
         "dev.ebb.backup.BackupIndex",
         "dev.ebb.cluster.metadata.ClusterSeed",
-        "dev.ebb.cluster.metadata.Command",
         "dev.ebb.coordinator.state.ClusterState$Snapshot",
         "dev.ebb.coordinator.timeline.Page",
         "dev.ebb.worker.ownership.Manifest"

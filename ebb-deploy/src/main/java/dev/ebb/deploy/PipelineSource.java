@@ -160,7 +160,7 @@ public record PipelineSource(
               base.version(),
               () ->
                   Topology.createSuccessor(pipeline.getStages(), isChainingEnabled, base, counts));
-      upgrade = FormUpgrade.describe(base, topology, Files.readAllBytes(jar));
+      upgrade = FormUpgrade.describe(base, topology);
       formats = predecessor.formatCheck().apply(topology);
       selectorChanges = predecessor.selectorCheck().apply(topology);
     }

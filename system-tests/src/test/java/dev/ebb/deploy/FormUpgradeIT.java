@@ -3,10 +3,8 @@ package dev.ebb.deploy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ebb.api.compat.LegacyForm;
-import dev.ebb.cluster.metadata.Command;
 import dev.ebb.cluster.metadata.Deployment;
 import dev.ebb.cluster.metadata.ShardCounts;
-import dev.ebb.deploy.compat.FormUpgrade;
 import dev.ebb.process.PipelineJars;
 import dev.ebb.runtime.schema.Change;
 import dev.ebb.simulation.Simulation;
@@ -19,7 +17,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The deploys that follow a version with the legacy form. */
@@ -64,81 +61,9 @@ class FormUpgradeIT {
     store = new ContentStore(new Simulation(0).getObjectStore());
   }
 
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      value = {
-        "private int hidden; | cannot be restored",
-        "public java.util.Collection<String> tags; | declare a List or a Set",
-        "public Iterable<String> tags; | cannot be restored",
-        "@JsonFormat(pattern = \"yyyy-MM-dd HH\") public java.time.LocalDateTime time; | cannot be"
-            + " restored",
-        "@JsonIgnore Runnable action; | action",
-        "@JsonInclude(JsonInclude.Include.NON_NULL) public String unit = \"kg\"; | cannot be"
-            + " restored",
-        "static Object encode(Format<Key> format) { return"
-            + " java.util.Optional.<Key>empty().map(format::toByteArray); } | toByteArray",
-        "static void encode(Format<Key> format) { format.encode(null, new Encoder()); } | encode",
-        "static byte[] encode(Format<Key> format) { return Codecs.ofMap(Codecs.INT,"
-            + " format).toByteArray(null); } | toByteArray",
-        "static abstract class Own implements Codec<Key> { byte[] copy() { return"
-            + " toByteArray(null); } } | toByteArray",
-        "static byte[] encode(Format<Key> format) { return format.toByteArray(null); } |"
-            + " toByteArray"
-      })
-  void leavesVersionToOperatorIfItsMeaningCouldChange(String keyMember, String reason)
-      throws IOException {
-    Command.ProposeFormUpgrade proposal = draftProposal(keyMember);
-
-    assertThat(proposal.successor()).isNull();
-    assertThat(proposal.obstacle()).contains("version 1", "ebb deploy", reason);
-  }
-
-  @Test
-  void upgradesVersionThatEncodesOnlyWithBinaryCodecs() throws IOException {
-    String members =
-        """
-        static final Codec<Total> CODEC = Codecs.ofRecord(Total.class);
-        static Total copy() { return CODEC.fromByteArray(Codecs.INT.toByteArray(0)); }
-        """;
-
-    assertThat(draftProposal(members).obstacle()).isNull();
-  }
-
-  @Test
-  void acceptsDeployThatMakesOmittedFieldTransient() throws IOException {
-    Deployment legacy = deployLegacyVersion("private int hash;");
-
-    assertThat(listSeverities(legacy, createSource("private int hash;", "int sum", JSON_CODEC)))
-        .containsExactly(Change.Severity.REKEYING);
-    assertThat(
-            listSeverities(
-                legacy,
-                createSource(
-                    "@dev.ebb.api.codec.Discardable private transient int hash;",
-                    "int sum",
-                    JSON_CODEC)))
-        .isEmpty();
-  }
-
-  @Test
-  void acceptsDeployThatDeclaresCollectionAsSet() throws IOException {
-    Deployment legacy = deployLegacyVersion("public java.util.Collection<String> tags;");
-
-    assertThat(
-            listSeverities(
-                legacy, createSource("public java.util.Set<String> tags;", "int sum", JSON_CODEC)))
-        .isEmpty();
-  }
-
-  @Test
-  void leavesKeyThatJsonAltersOnlySometimesToTheTasks() throws IOException {
-    assertThat(draftProposal(NON_EMPTY_FIELD).obstacle()).isNull();
-  }
-
   @Test
   void reportsKeyWhoseAnnotationsChange() throws IOException {
-    Deployment upgraded = draftProposal(NON_EMPTY_FIELD).successor();
+    Deployment upgraded = deployMigratedVersion(NON_EMPTY_FIELD);
 
     assertThat(listSeverities(upgraded, createSource("public String unit;", "int sum", JSON_CODEC)))
         .contains(Change.Severity.REKEYING);
@@ -150,7 +75,7 @@ class FormUpgradeIT {
     if (rejectsSamples) {
       validation = "Total { if (Totals.TOTAL != null) throw new IllegalArgumentException(); }";
     }
-    Deployment upgraded = draftProposal("").successor();
+    Deployment upgraded = deployMigratedVersion("");
     PipelineSource aliased = createSource("", "@JsonAlias(\"sum\") int total", JSON_CODEC);
     Deployment renamed =
         aliased.draftNextVersion(upgraded, store::getContent).storeContents(store.objects());
@@ -170,7 +95,7 @@ class FormUpgradeIT {
 
   @Test
   void keepsLegacyValuesReadableInLaterVersions() throws IOException {
-    Deployment upgraded = draftProposal("").successor();
+    Deployment upgraded = deployMigratedVersion("");
 
     assertThat(upgraded.hasLegacyForm()).isFalse();
     assertThat(listSeverities(upgraded, createSource("", "int sum", JSON_CODEC))).isEmpty();
@@ -182,9 +107,11 @@ class FormUpgradeIT {
         .contains(Change.Severity.INCOMPATIBLE);
   }
 
-  private Command.ProposeFormUpgrade draftProposal(String keyMember) throws IOException {
-    var loader = new JarLoader(store.objects(), directory.resolve("scratch"), 1);
-    return FormUpgrade.draftProposal(deployLegacyVersion(keyMember), store, loader);
+  /** Returns the successor that the frozen engine gives a version with the legacy form. */
+  private Deployment deployMigratedVersion(String keyMember) throws IOException {
+    return createSource(keyMember, "int sum", JSON_CODEC)
+        .draftNextVersion(deployLegacyVersion(keyMember), store::getContent)
+        .storeContents(store.objects());
   }
 
   private Deployment deployLegacyVersion(String keyMember) throws IOException {

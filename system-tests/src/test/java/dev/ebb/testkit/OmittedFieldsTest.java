@@ -9,12 +9,10 @@ import dev.ebb.api.Pipeline;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.state.ValueState;
 import dev.ebb.json.Json;
-import java.nio.charset.StandardCharsets;
-import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** A version that stays in the legacy form counts in a field that its JSON omits. */
+/** A version with the legacy form counts in a field that its JSON omits. */
 class OmittedFieldsTest {
   record Visits(String page, @JsonIgnore int count) {}
 
@@ -35,38 +33,11 @@ class OmittedFieldsTest {
     assertThat(task.getTexts("counts")).containsExactly("1", "2", "3", "4");
   }
 
-  @Test
-  void keepsFieldInBuffer() {
-    task.runBlock("home");
-    task.runBlock("home");
-    task.advanceTime(1000);
-
-    assertThat(task.getTexts("sums")).containsExactly("2");
-  }
-
-  @Test
-  void keepsTheBytesThatThePipelineEncodes() {
-    task.runBlock("home");
-
-    assertThat(task.getTexts("bytes")).containsExactly("\17{\"page\":\"home\"}");
-  }
-
   private static void definePipeline(Pipeline pipeline) {
     var visits =
         pipeline
             .readFrom("pages")
             .map("parse", message -> new Visits(Format.TEXT.readValue(message), 1), VISITS);
-    visits.sinkTo(
-        "bytes",
-        each ->
-            Format.TEXT.toMessage(new String(VISITS.toByteArray(each), StandardCharsets.UTF_8)));
-    visits
-        .combine(
-            "sum",
-            Visits::page,
-            (first, second) -> new Visits(first.page, first.count + second.count),
-            Duration.ofSeconds(1))
-        .sinkTo("sums", sum -> Format.TEXT.toMessage(Integer.toString(sum.count)));
     visits
         .keyBy(Visits::page, KeyType.STRING)
         .<String>process(

@@ -23,6 +23,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -43,6 +44,7 @@ final class SingleTask implements ChainOutput {
   private final List<Message> deadLetters = new ArrayList<>();
   private InMemoryTaskStore store = new InMemoryTaskStore();
   private Topology topology;
+  private @Nullable Consumer<Pipeline> firstDefinition;
   private TaskState state;
   private long timeMs = START_MS;
   private long blockNumber;
@@ -52,6 +54,7 @@ final class SingleTask implements ChainOutput {
     var pipeline = new Pipeline();
     definition.accept(pipeline);
     this(Topology.createFirst(pipeline.getStages(), true, shardCount), tableNames);
+    firstDefinition = definition;
   }
 
   SingleTask(Topology topology, List<String> tableNames) {
@@ -64,6 +67,11 @@ final class SingleTask implements ChainOutput {
   static SingleTask createLegacy(
       int shardCount, List<String> tableNames, Consumer<Pipeline> definition) {
     return LegacyForm.call(() -> new SingleTask(shardCount, tableNames, definition));
+  }
+
+  /** Deploys the first version's code again, as a migration does. */
+  void migrate() {
+    deployVersion(Objects.requireNonNull(firstDefinition));
   }
 
   /** Makes {@code definition} the next version, which does not have the legacy form. */

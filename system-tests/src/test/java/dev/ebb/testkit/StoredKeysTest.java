@@ -17,10 +17,6 @@ import dev.ebb.api.state.MapState;
 import dev.ebb.api.state.StateDescriptor;
 import dev.ebb.api.state.ValueState;
 import dev.ebb.json.Json;
-import dev.ebb.runtime.graph.Topology;
-import dev.ebb.runtime.schema.ClassCatalog;
-import dev.ebb.runtime.schema.RestoredFields;
-import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -33,9 +29,11 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Keys that earlier releases have encoded differently. Each input is one key in JSON. */
+/**
+ * Keys that earlier releases have encoded differently, after a migration. Each input is one key in
+ * JSON.
+ */
 class StoredKeysTest {
-  private static final String STAMP = "{\"time\":\"1970-01-01T00:00:01Z\"}";
 
   /** The order in which release 0.1.0 opened the tables of a source's task. */
   private static final List<String> FIRST_RELEASE_TABLES = List.of("values");
@@ -44,11 +42,11 @@ class StoredKeysTest {
   private static final String FIRST_ORDER = "{\"names\":[\"BB\",\"Aa\",\"C#\"]}";
   private static final String SECOND_ORDER = "{\"names\":[\"C#\",\"BB\",\"Aa\"]}";
 
+  private static final String STAMP = "{\"time\":\"1970-01-01T00:00:01Z\"}";
+
   record Tags(Set<String> names) {}
 
   record UntypedTags(Set<Object> names) {}
-
-  record NumberedTags(Set<Object> names, Object number) {}
 
   record Stamp(java.sql.Timestamp time) {}
 
@@ -62,6 +60,7 @@ class StoredKeysTest {
     for (int seed = 0; seed < 10; seed++) {
       SingleTask task = createTask(1, List.of(), Tags.class, key -> key);
       task.loadBlock(revision, FIRST_ORDER);
+      task.migrate();
       task.faults = new Random(seed);
       task.runBlock(SECOND_ORDER);
       task.runBlock(FIRST_ORDER);
@@ -76,6 +75,7 @@ class StoredKeysTest {
   void findsStateUnderAnyOrderOfUntypedSet(Revision revision) {
     SingleTask task = createTask(1, List.of(), UntypedTags.class, key -> key);
     task.loadBlock(revision, FIRST_ORDER);
+    task.migrate();
     task.runBlock(SECOND_ORDER);
     task.runBlock(FIRST_ORDER);
     task.advanceTime(2000);
@@ -83,87 +83,22 @@ class StoredKeysTest {
     assertThat(task.getTexts("counts")).containsExactly("1 1 1", "2 2 2", "3 3 3", "timer 3");
   }
 
-  @Test
-  void firesTimersOfBothHalvesOfSplitKey() {
-    SingleTask task = createTask(1, List.of(), Tags.class, key -> key);
-    task.loadBlock(Revision.V2, FIRST_ORDER);
-    task.loadBlock(Revision.V2, SECOND_ORDER);
-    task.runBlock(SECOND_ORDER);
-    task.advanceTime(2000);
-
-    assertThat(task.getTexts("counts")).endsWith("2 2 2", "timer 1", "timer 2");
-  }
-
-  @Test
-  void firesTimersOfBothHalvesIfDecodedKeyLosesItsOrder() {
-    for (int seed = 0; seed < 10; seed++) {
-      var task =
-          SingleTask.createLegacy(
-              1,
-              List.of(),
-              pipeline ->
-                  pipeline
-                      .readFrom("keys")
-                      .map("parse", Format.TEXT::readValue, Codecs.STRING)
-                      .keyBy(
-                          text -> new Tags(new LinkedHashSet<>(List.of(text.split(",")))),
-                          KeyType.of(Json.createFormat(Tags.class), _ -> ""))
-                      .process("remind", new Reminder(), Codecs.STRING)
-                      .sinkTo("reminders", Format.TEXT::toMessage));
-      task.loadBlock(Revision.V2, "a,b,c", "c,b,a", "b,a,c");
-      task.faults = new Random(seed);
-      task.runBlock("c,b,a");
-      task.advanceTime(1500);
-      task.advanceTime(1500);
-
-      assertThat(task.getTexts("reminders"))
-          .containsExactly("a,b,c", "c,b,a", "b,a,c", "a,b,c", "c,b,a", "b,a,c");
-    }
-  }
-
   @ParameterizedTest
   @EnumSource(names = {"V1", "V2"})
-  void firesNewTimersOfSplitKeyWithUntypedLong(Revision revision) {
-    for (int seed = 0; seed < 10; seed++) {
-      SingleTask task = createSplitKeyTask(revision);
-      task.faults = new Random(seed);
-      task.runBlock("abc timer", "cba timer", "bac timer");
-      task.advanceTime(1500);
-      task.advanceTime(1500);
-
-      assertThat(task.getTexts("results"))
-          .containsExactly("abc Long", "cba Long", "bac Long", "abc Long", "cba Long", "bac Long");
-    }
-  }
-
-  @ParameterizedTest
-  @EnumSource(names = {"V1", "V2"})
-  void expiresNewValuesOfSplitKeyWithUntypedLong(Revision revision) {
-    for (int seed = 0; seed < 10; seed++) {
-      SingleTask task = createSplitKeyTask(revision);
-      task.faults = new Random(seed);
-      task.runBlock("abc count", "cba count", "bac count", "cba count");
-      task.advanceTime(5000);
-      task.runBlock("abc count", "cba count", "bac count");
-
-      assertThat(task.getTexts("results")).containsExactly("1", "1", "1", "2", "1", "1", "1");
-    }
-  }
-
-  @ParameterizedTest
-  @EnumSource(names = {"V1", "V2"})
-  void stopsUntilDeployIfSetWithoutOrderHasSeveralStates(Revision revision) {
+  void reportsConflictIfSetWithoutOrderHasSeveralStates(Revision revision) {
     SingleTask task = createUnorderedKeyTask();
     task.loadBlock(revision, FIRST_ORDER, SECOND_ORDER);
+    task.migrate();
     task.faults = new Random(0);
 
-    assertStopsUntilDeploy(task, FIRST_ORDER);
+    assertConflict(task, FIRST_ORDER);
   }
 
   @Test
   void continuesOnlyStateOfSetWithoutOrder() {
     SingleTask task = createUnorderedKeyTask();
     task.loadBlock(Revision.V2, FIRST_ORDER);
+    task.migrate();
     task.runBlock(SECOND_ORDER);
     task.runBlock(FIRST_ORDER);
 
@@ -181,6 +116,7 @@ class StoredKeysTest {
       }
       task.loadBlock(revision, "z set 1200");
       task.loadTimeAdvance(revision, 1000);
+      task.migrate();
       assertThat(task.getTexts("results")).isEmpty();
 
       task.faults = new Random(seed);
@@ -199,6 +135,7 @@ class StoredKeysTest {
     SingleTask task = createTimerTask();
     task.loadBlock(Revision.V2, timerOrder + " set 1", valueOrder + " count");
     task.loadTimeAdvance(Revision.V2, 1000);
+    task.migrate();
     task.faults = new Random(0);
     task.runBlock("abc count");
 
@@ -211,6 +148,7 @@ class StoredKeysTest {
     SingleTask task = createTimerTask();
     task.loadBlock(
         Revision.V2, timerOrder + " set 1", timerOrder + " delete 1", valueOrder + " count");
+    task.migrate();
     task.faults = new Random(0);
     task.runBlock("ab count");
     task.advanceTime(1000);
@@ -220,11 +158,11 @@ class StoredKeysTest {
 
   @ParameterizedTest
   @CsvSource({"ab,ba", "ba,ab"})
-  void continuesOnlyValueAfterDeployIfOtherOrderHasPendingTimer(
-      String timerOrder, String valueOrder) {
+  void continuesOnlyValueIfOtherOrderHasPendingTimer(String timerOrder, String valueOrder) {
     SingleTask task = createTimerTask();
     task.loadBlock(Revision.V2, timerOrder + " set 1", valueOrder + " count");
-    assertStopsAndDeploy(task, "ab count");
+    task.migrate();
+
     task.runBlock("ab count");
     task.advanceTime(1000);
 
@@ -232,12 +170,13 @@ class StoredKeysTest {
   }
 
   @Test
-  void stopsUntilDeployIfTimestampKeyHasStateOfBothReleases() {
+  void reportsConflictIfTimestampKeyHasStateOfBothReleases() {
     SingleTask task = createTask(1, List.of(), Stamp.class, key -> key);
     task.loadBlock(Revision.V1, "{\"time\":1000}");
     task.loadBlock(Revision.V2, "{\"time\":1000}");
+    task.migrate();
 
-    assertStopsUntilDeploy(task, STAMP);
+    assertConflict(task, STAMP);
   }
 
   @Test
@@ -246,6 +185,7 @@ class StoredKeysTest {
     // The recorded block has the keys of release 0.1.0, and lacks the mark of that release.
     SingleTask task = createTask(1, List.of(), format, wrapCodec(format), key -> key);
     task.loadBlock(Revision.V2, "{\"time\":1000}");
+    task.migrate();
 
     task.runBlock(STAMP);
 
@@ -265,6 +205,7 @@ class StoredKeysTest {
             wrapCodec(format),
             _ -> new Untyped(7L));
     task.loadBlock(Revision.V2, "{}");
+    task.migrate();
 
     task.runBlock("{}");
 
@@ -276,6 +217,7 @@ class StoredKeysTest {
   void findsTimeThatFirstReleaseParsedAsUtc() {
     SingleTask task = createTask(1, List.of(), Local.class, key -> key);
     task.loadBlock(Revision.V1, formatTime("+02:00"));
+    task.migrate();
     task.runBlock(formatTime("+02:00"));
 
     assertThat(task.getTexts("counts")).containsExactly("1 1 1", "2 2 2");
@@ -285,6 +227,7 @@ class StoredKeysTest {
   void stopsAtTimeWhoseStateIsInAnotherTask() {
     SingleTask task = createTask(64, List.of(), Local.class, key -> key);
     task.loadBlock(Revision.V1, formatTime("+02:00"));
+    task.migrate();
     task.runBlock(formatTime("Z"));
 
     assertThatThrownBy(() -> task.runBlock(formatTime("+02:00")))
@@ -292,21 +235,16 @@ class StoredKeysTest {
         .hasMessageContainingAll("stage 'count'", "convert the time to UTC");
   }
 
-  private static void assertStopsUntilDeploy(SingleTask task, String key) {
-    assertStopsAndDeploy(task, key);
+  private static void assertConflict(SingleTask task, String key) {
     task.runBlock(key);
+    for (String kind : List.of("value", "map", "blob")) {
+      assertThat(task.listErrors())
+          .singleElement()
+          .asString()
+          .contains("several states", kind + " state");
+      task.replayDeadLetters(/* stateChoice= */ 0);
+    }
     assertThat(task.getTexts("counts")).containsExactly("1 1 1", "1 1 1", "2 2 2");
-  }
-
-  private static void assertStopsAndDeploy(SingleTask task, String key) {
-    assertThatThrownBy(() -> task.runBlock(key))
-        .isInstanceOf(Error.class)
-        .hasMessageContainingAll("stage 'count'", "deploy");
-
-    Topology first = task.getTopology();
-    task.setTopology(
-        new Topology(
-            first.graph(), RestoredFields.addCatalog(first.layout(), ClassCatalog.EMPTY, "")));
   }
 
   /** Like {@link #createUnorderedKeyTask}, for the records of {@link TimerCommandExecutor}. */
@@ -380,56 +318,6 @@ class StoredKeysTest {
                 .sinkTo("counts", Format.TEXT::toMessage));
   }
 
-  /** Returns a task in which {@code revision} has stored one key under three orders of its set. */
-  private static SingleTask createSplitKeyTask(Revision revision) {
-    Function<String, NumberedTags> selector =
-        text -> new NumberedTags(new LinkedHashSet<>(List.of(text.split(" ", 2)[0].split(""))), 7L);
-    var task =
-        SingleTask.createLegacy(
-            1,
-            List.of(),
-            pipeline ->
-                pipeline
-                    .readFrom("keys")
-                    .map("parse", Format.TEXT::readValue, Codecs.STRING)
-                    .keyBy(selector, KeyType.of(Json.createFormat(NumberedTags.class), _ -> ""))
-                    .process("execute", new CommandExecutor(), Codecs.STRING)
-                    .sinkTo("results", Format.TEXT::toMessage));
-    task.loadBlock(revision, "abc store", "cba store", "bac store");
-    return task;
-  }
-
-  /** Each record is the order of its key's set, a space, and a command. */
-  private record CommandExecutor() implements KeyedProcessFunction<NumberedTags, String, String> {
-    static final ValueState.Descriptor<String> ORDER =
-        new ValueState.Descriptor<>("order", Codecs.STRING, "");
-    static final ValueState.Descriptor<Integer> COUNT =
-        new ValueState.Descriptor<>("count", Codecs.INT, 0).withTtl(Duration.ofSeconds(2));
-
-    @Override
-    public void process(String text, KeyedContext<NumberedTags, String> context) {
-      String[] tokens = text.split(" ", 2);
-      switch (tokens[1]) {
-        case "store" -> context.getState(ORDER).set(tokens[0]);
-        case "timer" -> context.setTimer(SingleTask.START_MS + 1000);
-        default -> {
-          ValueState<Integer> count = context.getState(COUNT);
-          count.set(count.get() + 1);
-          context.emit(count.get().toString());
-        }
-      }
-    }
-
-    @Override
-    public void onTimer(long timeMs, KeyedContext<NumberedTags, String> context) {
-      String numberClass = context.getKey().number().getClass().getSimpleName();
-      context.emit(context.getState(ORDER).get() + " " + numberClass);
-      if (timeMs == SingleTask.START_MS + 1000) {
-        context.setTimer(timeMs + 1000);
-      }
-    }
-  }
-
   /** Each record is the order of its key's set, a command, and a timer's delay in milliseconds. */
   private record TimerCommandExecutor() implements KeyedProcessFunction<Tags, String, String> {
     @Override
@@ -449,26 +337,6 @@ class StoredKeysTest {
     @Override
     public void onTimer(long timeMs, KeyedContext<Tags, String> context) {
       context.emit("timer " + (timeMs - SingleTask.START_MS));
-    }
-  }
-
-  /** Emits a key's last record from a timer, and from that timer's successor. */
-  private record Reminder() implements KeyedProcessFunction<Tags, String, String> {
-    static final ValueState.Descriptor<String> TEXT =
-        new ValueState.Descriptor<>("text", Codecs.STRING, "");
-
-    @Override
-    public void process(String text, KeyedContext<Tags, String> context) {
-      context.getState(TEXT).set(text);
-      context.setTimer(SingleTask.START_MS + 1000);
-    }
-
-    @Override
-    public void onTimer(long timeMs, KeyedContext<Tags, String> context) {
-      context.emit(context.getState(TEXT).get());
-      if (timeMs == SingleTask.START_MS + 1000) {
-        context.setTimer(timeMs + 1000);
-      }
     }
   }
 

@@ -2,8 +2,6 @@ package dev.ebb.api.state;
 
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.ValueCopier;
-import dev.ebb.api.compat.LegacyDefaultValues;
-import dev.ebb.api.compat.LegacyForm;
 import java.time.Duration;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -30,9 +28,7 @@ public interface ValueState<V> {
 
     /** Returns a source of default values that share no modifiable part. */
     public Supplier<V> createDefaultFactory() {
-      return LegacyForm.isActive()
-          ? LegacyDefaultValues.createFactory(defaultValue, codec)
-          : ValueCopier.createFactory(defaultValue, codec);
+      return ValueCopier.createFactory(defaultValue, codec);
     }
   }
 

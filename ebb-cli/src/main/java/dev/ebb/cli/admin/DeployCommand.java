@@ -59,13 +59,8 @@ public final class DeployCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     try (AdminClient client = urlOption.createClient()) {
-      Deployment current;
-      PipelineSource.Draft draft;
-      // The cluster may replace a version with the legacy form by itself meanwhile.
-      do {
-        current = fetchDeployment(client);
-        draft = codeOptions.draftNextVersion(current, client::downloadContent);
-      } while (current.hasLegacyForm() && !fetchDeployment(client).hasLegacyForm());
+      Deployment current = fetchDeployment(client);
+      PipelineSource.Draft draft = codeOptions.draftNextVersion(current, client::downloadContent);
 
       Deployment next = draft.deployment();
       List<Change> changes = draft.changes();

@@ -213,7 +213,7 @@ final class WorkerRole {
             topicClient,
             new ContentStore(environment.objectStore()),
             connectorDirectory));
-    FormUpgrader.start(environment, controlPlane, options.dataDirectory.resolve("form-upgrade"));
+
     return worker;
   }
 }

@@ -206,18 +206,6 @@ public sealed interface Command {
   /** Advances the retention's clock. The workers' clocks were {@code offsetMs} ahead, or more. */
   record RecordClock(long uptimeMs, long offsetMs) implements Command {}
 
-  /**
-   * Proposes the {@code successor} of a version with the legacy form, or reports why it needs an
-   * operator. Unlike {@link ProposeDeployment}, it replaces no candidate.
-   */
-  record ProposeFormUpgrade(@Nullable Deployment successor, @Nullable String obstacle)
-      implements Command {
-    @Override
-    public String toString() {
-      return "ProposeFormUpgrade[obstacle=" + obstacle + "]";
-    }
-  }
-
   /** Takes one step from a snapshot in the object store to the current metadata. */
   record Recover(RecoveryStep step) implements Command {}
 

@@ -221,10 +221,7 @@ public final class ClusterState {
           recovery.isPending()
               ? reject(RECOVERY_REASON)
               : deployments.proposeCandidate(new Candidate(version, proposed, mayChangeKeys));
-      case Command.ProposeFormUpgrade upgrade ->
-          recovery.isPending()
-              ? reject(RECOVERY_REASON)
-              : deployments.proposeFormUpgrade(version, upgrade);
+
       case Command.RecordLoad load -> deployments.recordLoad(load);
       case Command.Join join -> join(join);
       case Command.SetStatus change -> membership.setStatus(change.member(), change.status());

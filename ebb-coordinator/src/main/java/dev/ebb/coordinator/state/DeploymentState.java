@@ -95,18 +95,6 @@ public final class DeploymentState {
     return ACCEPTED;
   }
 
-  Outcome proposeFormUpgrade(long candidateId, Command.ProposeFormUpgrade upgrade) {
-    if (candidate != null || current == null || !current.hasLegacyForm()) {
-      return reject("another deploy has come first");
-    }
-    if (upgrade.successor() != null) {
-      return proposeCandidate(
-          new Candidate(candidateId, upgrade.successor(), /* mayChangeKeys= */ false));
-    }
-    failure = upgrade.obstacle();
-    return ACCEPTED;
-  }
-
   Outcome recordLoad(Command.RecordLoad load) {
     if (candidate == null || candidate.id() != load.candidateId()) {
       return reject("candidate " + load.candidateId() + " is not the current one");

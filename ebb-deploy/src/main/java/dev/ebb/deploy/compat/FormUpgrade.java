@@ -2,33 +2,23 @@ package dev.ebb.deploy.compat;
 
 import dev.ebb.api.codec.Schema;
 import dev.ebb.api.compat.LegacyForm;
-import dev.ebb.cluster.metadata.Command;
-import dev.ebb.cluster.metadata.Deployment;
 import dev.ebb.cluster.metadata.Layout;
 import dev.ebb.cluster.metadata.Layout.StageDescriptor;
 import dev.ebb.cluster.metadata.SchemaHistory;
-import dev.ebb.deploy.ContentStore;
-import dev.ebb.deploy.LoadedPipeline;
-import dev.ebb.deploy.PipelineSource;
-import dev.ebb.runtime.graph.CodecValidator;
-import dev.ebb.runtime.graph.LayoutBuilder;
 import dev.ebb.runtime.graph.Topology;
-import dev.ebb.runtime.operator.UserCode;
 import dev.ebb.runtime.schema.Change;
 import dev.ebb.runtime.schema.SchemaConversion;
 import dev.ebb.runtime.schema.Schemas;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.BiFunction;
 import java.util.stream.Stream;
 
 /**
- * A deploy's step from the {@link LegacyForm} to the binary one. Only the schemas of one form can
- * be compared. So the first deploy compares both versions in the legacy form. A later one compares
- * their binary schemas, and checks that the legacy values stay readable.
+ * The comparison of two versions after one with the {@link LegacyForm}. Only the schemas of one
+ * form can be compared. So a deploy compares the binary schemas, and checks that the legacy values
+ * stay readable.
  *
  * @param stored the next version's layout
  * @param changes what the comparison of the other two layouts does not show
@@ -36,19 +26,16 @@ import java.util.stream.Stream;
 public record FormUpgrade(
     Layout stored, Layout comparedPrevious, Layout comparedNext, List<Change> changes) {
 
-  private static final int MAX_OBSTACLE_LENGTH = 4000;
-
   /** {@code next} must be described in the form of {@code previous}. */
-  public static FormUpgrade describe(Layout previous, Topology next, byte[] jar)
-      throws IOException {
+  public static FormUpgrade describe(Layout previous, Topology next) {
     Layout layout = next.layout();
     if (!previous.hasLegacyHistory()) {
       return new FormUpgrade(layout, previous, layout, List.of());
     }
     if (previous.hasLegacyForm(previous.version())) {
+      // In a cluster, the frozen engine takes this step. Tests create their versions with it.
       Layout binary = next.describeAgain(previous).layout();
-      return new FormUpgrade(
-          startBinaryForm(binary), previous, layout, FormHazards.listChanges(next, jar));
+      return new FormUpgrade(startBinaryForm(binary), previous, layout, List.of());
     }
     Layout legacy = LegacyForm.call(() -> next.describeAgain(previous).layout());
     return new FormUpgrade(
@@ -56,58 +43,6 @@ public record FormUpgrade(
         removeLegacySchemas(previous),
         removeLegacySchemas(layout),
         listUnreadableValues(previous, legacy));
-  }
-
-  /**
-   * Drafts the successor of a version with the legacy form, which has the same jar and parameters.
-   * If an operator must decide on that, the command has the reason instead. The call blocks.
-   */
-  public static Command.ProposeFormUpgrade draftProposal(
-      Deployment current, ContentStore store, LoadedPipeline.Loader loader) throws IOException {
-    List<String> obstacles;
-    try {
-      FormUpgrade upgrade = describeStoredVersion(current, store, loader);
-      obstacles = upgrade.changes.stream().map(Change::description).toList();
-      if (obstacles.isEmpty()) {
-        byte[] encoded = Deployment.CODEC.toByteArray(current);
-        var successor =
-            new Deployment(
-                current.pipelineName(),
-                current.jarHash(),
-                current.parameters(),
-                current.fileHashes(),
-                current.isChainingEnabled(),
-                ContentStore.computeHash(encoded),
-                upgrade.stored.withClassHistory(current.layout().classHistory()));
-        var draft = new PipelineSource.Draft(successor, List.of(encoded), List.of());
-        return new Command.ProposeFormUpgrade(
-            draft.storeContents(store.objects()), /* obstacle= */ null);
-      }
-    } catch (RuntimeException | LinkageError | AssertionError | StackOverflowError e) {
-      obstacles = List.of(Objects.requireNonNullElseGet(e.getMessage(), e::toString));
-    }
-    String obstacle =
-        "version %d keeps the stored form of an earlier release until the next 'ebb deploy': %s"
-            .formatted(current.getVersion(), String.join("; ", obstacles));
-    return new Command.ProposeFormUpgrade(
-        /* successor= */ null, UserCode.truncateText(obstacle, MAX_OBSTACLE_LENGTH));
-  }
-
-  private static FormUpgrade describeStoredVersion(
-      Deployment current, ContentStore store, LoadedPipeline.Loader loader) throws IOException {
-    LoadedPipeline loaded = loader.loadPipeline(current);
-    Topology topology = loaded.topologies().getFirst();
-    try (var _ = loaded.resources();
-        var _ = topology.enterClassLoader()) {
-      CodecValidator.validateStages(topology.graph().getStages());
-      Layout previous =
-          LegacyForm.call(
-              () -> new LayoutBuilder(topology.graph(), current.layout()).addMissingStates());
-      return describe(
-          previous,
-          LegacyForm.call(() -> topology.describeAgain(previous)),
-          store.getContent(current.jarHash()));
-    }
   }
 
   /** Leaves no legacy schema as the latest one of a key or a value that is in use. */

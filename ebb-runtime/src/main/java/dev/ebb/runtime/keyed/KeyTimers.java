@@ -106,10 +106,6 @@ public final class KeyTimers {
         .toList();
   }
 
-  public List<Long> listWakeupTimesMs() {
-    return Arrays.stream(wakeupTimesMs, 0, wakeupCount).boxed().toList();
-  }
-
   public boolean hasTimers() {
     return timerCount > 0 || pagedCount != 0 || hasOverflowTimers();
   }

@@ -1,6 +1,5 @@
 package dev.ebb.runtime.keyed;
 
-import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
@@ -93,14 +92,6 @@ public final class StageTimers {
     if (getBufferedBytes() > MAX_BUFFERED_BYTES) {
       flushBuffer();
     }
-  }
-
-  /** Adds a wakeup of the key that {@code wakeupKey} encodes. A second one is harmless. */
-  public void restoreWakeup(Bytes wakeupKey, long dueTimeMs, @Nullable Long overflowTimeMs) {
-    encodedWakeup.clear();
-    StateExpiry.REMAINING_BYTES.encode(wakeupKey, encodedWakeup);
-    OVERFLOW_TIME_CODEC.encode(overflowTimeMs, encodedWakeup);
-    queue.open().add(dueTimeMs, encodedWakeup);
   }
 
   /** Returns a time before which no wakeup is due, and no deferral ends. */

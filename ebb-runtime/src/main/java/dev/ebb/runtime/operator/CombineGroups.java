@@ -5,8 +5,6 @@ import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
-import dev.ebb.api.codec.SelfDescribingCodec;
-import dev.ebb.api.compat.LegacyForm;
 import dev.ebb.runtime.graph.Edge;
 import java.util.Arrays;
 import java.util.Collection;
@@ -82,10 +80,7 @@ final class CombineGroups implements CallSite {
             .filter(input -> input.target().index() == operator.stage.index())
             .findFirst()
             .orElseThrow();
-    codec =
-        LegacyForm.isActive()
-            ? SelfDescribingCodec.enableWithin(edge.input().codec())
-            : edge.input().codec();
+    codec = edge.input().codec();
   }
 
   Collection<Group> getGroups() {

@@ -75,9 +75,7 @@ sealed class KeyedOperator extends Operator
             StateCheck.createCheck(chain.topology.layout(), stage));
     timers = new StageTimers(chain.state, stage.name(), keys);
     timers.enableBuffer();
-    if (chain.upgrade != null) {
-      chain.upgrade.addTimers(stage.name(), timers);
-    }
+
     timerPositions = new TimerPositions(chain, stage);
     timerOrigins = new TimerOrigins(chain.state, stage.name(), keys);
     firingTimers = timers;
@@ -121,7 +119,7 @@ sealed class KeyedOperator extends Operator
   final void selectKey(int keyIndex) {
     keys.select(keyIndex);
     if (chain.upgrade != null) {
-      chain.upgrade.checkRecordKey(stage.name(), getKey());
+      chain.upgrade.checkKey(getKey());
     }
   }
 
@@ -525,7 +523,7 @@ sealed class KeyedOperator extends Operator
         throw key.failure();
       }
       if (chain.upgrade != null) {
-        chain.upgrade.checkTimerKey(getKey());
+        chain.upgrade.checkKey(getKey());
       }
       chain.state.clearMiss();
       resetCallLimits();

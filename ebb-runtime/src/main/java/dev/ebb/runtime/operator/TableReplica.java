@@ -114,11 +114,7 @@ final class TableReplica extends AbstractMap<Object, Object> {
             : KeyCodecs.toCanonical(declaredKeyCodec);
     String suffix = copyVersion.isPresent() ? "-" + copyVersion.getAsInt() : "";
     String prefix = (isOwnChain ? OWN_ROWS_PREFIX : TABLE_PREFIX) + source.name();
-    String indexTableName = prefix + "/indexes" + suffix;
-    indexTable = state.openTable(indexTableName);
-    if (chain.upgrade != null) {
-      chain.upgrade.addIndex(indexTableName, declaredKeyCodec);
-    }
+    indexTable = state.openTable(prefix + "/indexes" + suffix);
     slotTable = state.openTable(prefix + "/slots" + suffix);
     summaryTable = state.openTable(prefix + "/summary" + suffix);
   }

@@ -80,22 +80,6 @@ public record TaskSnapshot(
     return nextBlockNumber - blocks.size() - getSpill().blockCount();
   }
 
-  public TaskSnapshot withStateSchemas(Map<String, SchemaHistory> newSchemas) {
-    return new TaskSnapshot(
-        nextBlockNumber,
-        blockTimeMs,
-        blocks,
-        nextIngressOffset,
-        producers,
-        sources,
-        channels,
-        outputs,
-        tableNames,
-        newSchemas,
-        combineBuffers,
-        spill);
-  }
-
   public TaskSnapshot withOutputs(List<OutputPosition> newOutputs, List<String> newTableNames) {
     return new TaskSnapshot(
         nextBlockNumber,

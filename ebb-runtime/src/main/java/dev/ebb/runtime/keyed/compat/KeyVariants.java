@@ -5,13 +5,12 @@ import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.runtime.keyed.TaskState;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.CRC32C;
 
 /**
  * An index of the encodings under which earlier releases have stored keys. They wrote the elements
- * of a JSON set or map in any order, which a key does not show. {@link KeyVariantScan} fills it.
+ * of a JSON set or map in any order, which a key does not show. The frozen engine fills it.
  */
 final class KeyVariants {
   static final String TABLE_NAME = "key-variants";
@@ -65,15 +64,6 @@ final class KeyVariants {
     return state.containsEntry(key) && state.getStore().get(key, value)
         ? BUCKET_CODEC.fromByteArray(value.toByteArray())
         : List.of();
-  }
-
-  void addEncoding(Bytes encoding) {
-    var bucket = new ArrayList<>(listSimilarEncodings(encoding));
-    if (!bucket.contains(encoding)) {
-      bucket.add(encoding);
-      byte[] value = BUCKET_CODEC.toByteArray(bucket);
-      state.getStore().put(encodeBucketKey(encoding), value, 0, value.length);
-    }
   }
 
   private Encoder encodeBucketKey(Bytes encoding) {

@@ -18,7 +18,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -124,32 +123,6 @@ final class LegacyKeyCodec<K> implements Codec<K> {
   @Override
   public K decode(Decoder decoder) {
     return codec.decode(decoder);
-  }
-
-  /**
-   * Returns whether {@code key} has state under two encodings that its records cannot tell apart.
-   */
-  boolean hasUnreachableState(K key, LegacyKeySelector states) {
-    Bytes canonical = variants.isEmpty() ? null : KeyCodecs.tryEncodeKey(codec, () -> key);
-    if (canonical == null) {
-      return false;
-    }
-    List<Bytes> encodings = findCandidates(key, canonical).encodings;
-    List<Bytes> stored =
-        encodings.size() < 2
-            ? List.of()
-            : encodings.stream().filter(states::hasValuesOrTimers).toList();
-    if (stored.size() < 2) {
-      return false;
-    }
-    // An encoding that decodes to another key, as 7L's of release 0.1.0 does, may be that key's.
-    return countForms(stored.stream().filter(each -> canonical.equals(reencodeKey(each)))) > 1
-        || (countForms(stored.stream()) < stored.size() && hasRandomOrder(key));
-  }
-
-  /** Counts the {@code encodings} that differ beyond their order. */
-  private static long countForms(Stream<Bytes> encodings) {
-    return encodings.mapToLong(KeyVariants::computeFingerprint).distinct().count();
   }
 
   private boolean hasRandomOrder(K key) {

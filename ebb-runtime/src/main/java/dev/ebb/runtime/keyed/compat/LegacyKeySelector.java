@@ -90,10 +90,6 @@ final class LegacyKeySelector implements LegacyKeyCodec.Selector {
     return findTablesWithEntry(encoding).findAny().isPresent();
   }
 
-  boolean hasValuesOrTimers(Bytes encoding) {
-    return readContent(encoding).compareTo(Content.TIMERS) >= 0;
-  }
-
   private Optional<Bytes> findEncodingWithValues(LegacyKeyCodec.Candidates candidates) {
     return candidates.hasArbitraryOrder()
         ? candidates.findEncoding(encoding -> getContent(encoding) == Content.VALUES)

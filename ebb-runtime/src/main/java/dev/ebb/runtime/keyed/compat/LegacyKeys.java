@@ -74,12 +74,6 @@ final class LegacyKeys implements KeyForm {
     return new NamedTable<>(tableName, LegacyKeyCodec.wrapNameCodec(state, nameCodec, hasEntry));
   }
 
-  /** See {@link LegacyKeyCodec#hasUnreachableState}. */
-  boolean hasUnreachableState(Object key) {
-    return selectingCodec instanceof LegacyKeyCodec<Object> selecting
-        && selecting.hasUnreachableState(key, selector);
-  }
-
   @Override
   public boolean readsStore() {
     return true;

@@ -16,7 +16,6 @@ import dev.ebb.runtime.keyed.DeadlineQueue;
 import dev.ebb.runtime.keyed.IndexedMap;
 import dev.ebb.runtime.keyed.KeyForm;
 import dev.ebb.runtime.keyed.KeyedTable;
-import dev.ebb.runtime.keyed.StageTimers;
 import dev.ebb.runtime.keyed.StateExpiry;
 import dev.ebb.runtime.keyed.TaskState;
 import java.util.List;
@@ -30,44 +29,29 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a task does about the state of versions that have the {@link LegacyForm}. Such a version
- * runs on its stored keys. The first later one starts a {@link StoreRewrite}. Values are not
- * rewritten: each has the tag of the version whose form it has.
+ * What a task does about the state of versions that have the {@link LegacyForm}. The first later
+ * version starts a {@link StoreRewrite}. Values are not rewritten: each has the tag of the version
+ * whose form it has.
  */
 public final class StateUpgrade {
   private final TaskState state;
   private final Topology topology;
-  private final @Nullable KeyType<Object> keyType;
-  private final boolean stopsAtSplitKey;
   private final @Nullable KeyForm keyForm;
   private final @Nullable ExpiryRepair expiryRepair;
 
-  /** Present while the version has the legacy form. */
-  private final @Nullable KeyVariantScan variantScan;
-
-  /** Present in the keyed chains of later versions. */
+  /** Present in keyed chains. */
   private final @Nullable StoreRewrite rewrite;
 
   private StateUpgrade(
       TaskState state, Topology topology, @Nullable KeyType<Object> keyType, LongSupplier clock) {
     this.state = state;
     this.topology = topology;
-    this.keyType = keyType;
     Layout layout = topology.layout();
-    stopsAtSplitKey =
-        keyType != null
-            && LegacyCodec.mayUseFormat(keyType.codec())
-            && !layout.classHistory().isDeployedAfterSecondRelease();
-    boolean hasLegacyForm = layout.hasLegacyForm(layout.version());
-    variantScan =
-        hasLegacyForm
-            ? new KeyVariantScan(
-                state, keyType == null ? null : LegacyCodec.bindCodec(keyType.codec()))
-            : null;
     if (keyType == null) {
       rewrite = null;
       keyForm = null;
-    } else if (hasLegacyForm) {
+    } else if (layout.hasLegacyForm(layout.version())) {
+      // Only tests run such a version, to create its state.
       rewrite = null;
       keyForm = new LegacyKeys(state, LegacyCodec.bindCodec(keyType.codec()));
     } else {
@@ -150,19 +134,6 @@ public final class StateUpgrade {
     return Objects.requireNonNull(keyForm);
   }
 
-  public void addTimers(String stageName, StageTimers timers) {
-    if (variantScan != null) {
-      variantScan.addTimers(stageName, timers);
-    }
-  }
-
-  /** Reports a table whose entries are named by {@code codec} alone. */
-  public void addIndex(String tableName, Codec<?> codec) {
-    if (variantScan != null) {
-      variantScan.addTable(tableName, LegacyCodec.bindCodec(codec));
-    }
-  }
-
   /**
    * Returns the encoder of the keys in such a table, if a version with the legacy form began it.
    */
@@ -184,30 +155,15 @@ public final class StateUpgrade {
         : (record, key) -> LegacyForm.run(() -> check.checkKey(record, key));
   }
 
-  /** Throws before a record of {@code stageName} would miss some of the state of {@code key}. */
-  public void checkRecordKey(String stageName, Object key) {
-    if (stopsAtSplitKey
-        && keyForm instanceof LegacyKeys legacy
-        && legacy.hasUnreachableState(key)) {
-      throw new ChangedKeyError(
-          ("stage '%s' gets the key '%s', for which earlier releases have stored several states."
-                  + " The next deploy, also of the same jar, merges them or lets you choose one")
-              .formatted(stageName, Objects.requireNonNull(keyType).formatKey(key)));
-    }
-    checkTimerKey(key);
-  }
-
-  /** Does the same for a timer, which in the legacy form belongs to one encoding of its key. */
-  public void checkTimerKey(Object key) {
+  /** Throws before a record or timer would miss some of the state of {@code key}. */
+  public void checkKey(Object key) {
     if (rewrite != null) {
       rewrite.checkKey(key, getKeyForm().getEntryCodec());
     }
   }
 
   public boolean hasWork() {
-    return isRewriting()
-        || (variantScan != null && variantScan.hasUnscannedTables())
-        || (expiryRepair != null && expiryRepair.hasWork());
+    return isRewriting() || (expiryRepair != null && expiryRepair.hasWork());
   }
 
   /**
@@ -223,9 +179,6 @@ public final class StateUpgrade {
    * @param expiry null if the chain is not keyed
    */
   public boolean continueWork(@Nullable DeadlineQueue expiry, BooleanSupplier shouldYield) {
-    if (variantScan != null && !variantScan.continueScan(shouldYield)) {
-      return false;
-    }
     while (expiry != null && runStep(expiry)) {
       if (shouldYield.getAsBoolean()) {
         return false;
