@@ -21,15 +21,15 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.assertj.core.api.SoftAssertions;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Compares the types of all messages and versioned objects with those of an earlier release, which
- * shares a cluster with this build during a rolling upgrade. A renamed type needs its new name in
- * the list.
+ * Compares the types of messages and versioned objects with the lists of earlier releases. Those of
+ * levels 4 and 5 have only the types that a migration leaves. A renamed type needs its new name in
+ * the lists.
  */
 class ReleasedFormatsIT {
-  private static final int RELEASED_LEVEL = 4;
   private static final Pattern SINCE =
       Pattern.compile("@dev\\.ebb\\.api\\.compat\\.Since\\(V(\\d+)\\)");
   private static final String APPENDABLE = "one of ";
@@ -38,23 +38,31 @@ class ReleasedFormatsIT {
 
   /** Prints the formats of the jar {@code arguments[0]}, at the level {@code arguments[1]}. */
   static void main(String[] arguments) throws Exception {
-    new ReleasedFormatsIT()
-        .describeFormats(Path.of(arguments[0]), Integer.parseInt(arguments[1]))
-        .forEach((type, format) -> System.out.println(type + ": " + format));
+    Path jar = Path.of(arguments[0]);
+    try (FileSystem files = FileSystems.newFileSystem(jar)) {
+      new ReleasedFormatsIT()
+          .describeFormats(jar, Integer.parseInt(arguments[1]), NextRelease.listRoots(files))
+          .forEach((type, format) -> System.out.println(type + ": " + format));
+    }
   }
 
-  @Test
-  void writesTheReleasedFormatsAtTheReleasedLevel() throws Exception {
+  @ParameterizedTest
+  @ValueSource(ints = {4, 5})
+  void keepsTheReleasedFormatsOfALevel(int level) throws Exception {
+    List<String[]> released =
+        Files.readAllLines(EbbProcesses.STORED_DATA.resolve("level-" + level + ".txt")).stream()
+            .map(line -> line.split(": ", 2))
+            .toList();
+
     Map<String, String> actual =
         describeFormats(
-            Path.of(System.getProperty("ebb.home"), "ebb-cli/target/ebb.jar"), RELEASED_LEVEL);
-    List<String> released =
-        Files.readAllLines(EbbProcesses.STORED_DATA.resolve("level-" + RELEASED_LEVEL + ".txt"));
+            Path.of(System.getProperty("ebb.home"), "ebb-cli/target/ebb.jar"),
+            level,
+            released.stream().map(parts -> parts[0]).toList());
 
     assertThat(released).isNotEmpty();
     var softly = new SoftAssertions();
-    for (String line : released) {
-      String[] parts = line.split(": ", 2);
+    for (String[] parts : released) {
       var format = softly.assertThat(actual.get(parts[0])).as(parts[0]);
       if (parts[1].startsWith(APPENDABLE)) {
         format.startsWith(parts[1]);
@@ -65,10 +73,10 @@ class ReleasedFormatsIT {
     softly.assertAll();
   }
 
-  private Map<String, String> describeFormats(Path jar, int level) throws Exception {
-    try (var loader = new URLClassLoader(new URL[] {jar.toUri().toURL()}, null);
-        FileSystem files = FileSystems.newFileSystem(jar)) {
-      for (String root : NextRelease.listRoots(files)) {
+  private Map<String, String> describeFormats(Path jar, int level, List<String> roots)
+      throws Exception {
+    try (var loader = new URLClassLoader(new URL[] {jar.toUri().toURL()}, null)) {
+      for (String root : roots) {
         addType(loader.loadClass(root), level);
       }
     }
