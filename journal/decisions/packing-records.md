@@ -1,5 +1,7 @@
 # Packing records
 
+[Typed columns](typed-columns.md) have since replaced the rows in the log, and the varints of all but short slices.
+
 ## The problem
 
 In a profile of the fleet, an event spent 145 ns in encoding parsed records for the log, and 345 ns in its handoff. A record was written as

@@ -23,7 +23,7 @@ Three things must not depend on the form, since a replay may take another path t
 - **The limit on a block's outputs.** A row counts with its own size, even where the queue then stores its encoding.
 - **The ends of slices.** A changelog replays encoded handoffs where the first run had rows. So the encoded size decides.
 
-**Wrong guess: slices are rarely large enough for that size to matter.** Measuring each row's encoding took 49 ns of 2,500 in the first build. Each record now counts as at least 128 bytes, so a short row needs no measuring, and a slice has at most 1,024 records.
+**Wrong guess: slices are rarely large enough for that size to matter.** Measuring each row's encoding took 49 ns of 2,500 in the first build. A record of up to 256 bytes now counts as 128, so a short row needs no measuring, and a slice has at most 1,024 records.
 
 Packed slices also changed what a limit in bytes means. A changelog had to be half the size of packed slices, and an inbox could hold six times as many constant records. So a run counts eight more bytes per record.
 
@@ -71,9 +71,15 @@ With 23 records per slice, runs took 174 ns against 223 for conversion and packi
 
 These were not built:
 
+- **Skipping zstd for denser content.** At night it takes 70 to 130 ns per byte that it saves of log parts and frames, far more CPU time than sending that byte. But between zones, a byte costs as much money as 1,800 ns.
 - **A reused buffer for decompression.** The copy takes 0.4% of a worker's time. The gateway decodes a batch at its arrival, and user code may keep a `Message`.
 - **Logging a record as its difference from the same key's last one.** Its history must restart at each cut for a standby, every second under load, so about two thirds of the positions would have one. That saves an estimated 8 bytes per event between workers, for about as much CPU time as those cost.
 - **One hash per upload.** Over HTTPS there is only MD5. Over plain HTTP the SDK insists on signing the payload too, which took 0.9% of a worker's time with 59 GB of state.
+
+## Per producer batch
+
+At night a batch has 13 records, and took about 14 µs on VMs, in some forty small steps. The largest, a sixth, was the producer's position: a linked map's node, a boxed key, a list and five earlier batches, none of them in the CPU's cache.
+The map is now open-addressed, and `SessionBatches` appends without reading the earlier batches.
 
 ## The cost of the fixes in 0.5.0
 

@@ -23,8 +23,8 @@ public final class SliceWriter {
   /** A slice ends with the record that takes it to this size. */
   private static final int SLICE_BYTES = 128 << 10;
 
-  /** A smaller record counts with this size, so that a short row need not be measured. */
-  private static final int MIN_COUNTED_BYTES = 128;
+  /** A record of up to twice this size counts with it, so that a short row need not be measured. */
+  private static final int SHORT_RECORD_BYTES = 128;
 
   /** Fewer rows do not repay their columns' headers, and are packed with their frame instead. */
   private static final int MIN_RUN_RECORD_COUNT = 32;
@@ -80,10 +80,10 @@ public final class SliceWriter {
     for (int byteCount = 0; next < end && byteCount < SLICE_BYTES; next++) {
       int length = handoffs.getLength(indexes[next]);
       // A varint is at most a quarter longer than its cell.
-      byteCount +=
-          length + length / 4 + MAX_PREFIX_BYTES <= MIN_COUNTED_BYTES
-              ? MIN_COUNTED_BYTES
-              : Math.max(measureEncoding(handoffs, indexes[next]), MIN_COUNTED_BYTES);
+      int maxBytes = length + length / 4 + MAX_PREFIX_BYTES;
+      int sizeBytes =
+          maxBytes <= 2 * SHORT_RECORD_BYTES ? maxBytes : measureEncoding(handoffs, indexes[next]);
+      byteCount += sizeBytes <= 2 * SHORT_RECORD_BYTES ? SHORT_RECORD_BYTES : sizeBytes;
     }
     return next;
   }

@@ -75,6 +75,24 @@ public record ProducerPosition(
    */
   public ProducerPosition advance(
       ProducerBatch batch, long baseOffset, Consumer<RecordFingerprint> archiver) {
+    var added =
+        new AdmittedBatch(
+            batch.baseSequence(),
+            batch.recordCount(),
+            batch.fingerprint(),
+            batch.sessionId(),
+            batch.lastRecord(),
+            baseOffset);
+    if (batch.producerEpoch() == epoch
+        && unconfirmed instanceof SessionBatches session
+        && session.canAppend(added)) {
+      return new ProducerPosition(
+          producerId,
+          epoch,
+          batch.getEndSequence(),
+          session.append(added, MAX_REQUESTS_IN_FLIGHT),
+          evictedTimestampMs);
+    }
     // The first batch of an epoch is admitted only if it is new, and then so are all later records.
     var batches = new ArrayList<>(batch.producerEpoch() == epoch ? unconfirmed : List.of());
     batches.removeIf(AdmittedBatch::isForeign);
@@ -94,16 +112,13 @@ public record ProducerPosition(
         archiver.accept(lastRecord);
       }
     }
-    batches.add(
-        new AdmittedBatch(
-            batch.baseSequence(),
-            batch.recordCount(),
-            batch.fingerprint(),
-            batch.sessionId(),
-            batch.lastRecord(),
-            baseOffset));
+    batches.add(added);
     return new ProducerPosition(
-        producerId, batch.producerEpoch(), batch.getEndSequence(), batches, timestampMs);
+        producerId,
+        batch.producerEpoch(),
+        batch.getEndSequence(),
+        SessionBatches.tryWrap(batches),
+        timestampMs);
   }
 
   /**

@@ -402,15 +402,14 @@ public final class Ingress {
   }
 
   private void answer(Request request, ProduceResult result) {
-    if (getAgeNanos(request) > THROTTLING_DELAY_NANOS) {
-      task.worker().metrics().addThrottledBatch();
-    }
-    if (isDelayed(request) || result instanceof ProduceResult.Refused) {
-      hasThrottled = true;
-    }
     if (isDelayed(request)) {
+      if (getAgeNanos(request) > THROTTLING_DELAY_NANOS) {
+        task.worker().metrics().addThrottledBatch();
+      }
+      hasThrottled = true;
       recordDelay(request);
     }
+    hasThrottled |= result instanceof ProduceResult.Refused;
     request.callback.accept(result);
   }
 

@@ -12,7 +12,7 @@ import dev.ebb.worker.topic.BatchDecoder;
 import dev.ebb.worker.topic.ProduceResult;
 import dev.ebb.worker.topic.ProducerBatch;
 import dev.ebb.worker.topic.RecordFingerprint;
-import java.util.LinkedHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -47,7 +47,8 @@ public final class ProducerTable {
     POSSIBLE_DUPLICATE
   }
 
-  private final LinkedHashMap<Long, ProducerPosition> positions = new LinkedHashMap<>();
+  private final Long2ObjectLinkedOpenHashMap<ProducerPosition> positions =
+      new Long2ObjectLinkedOpenHashMap<>(0);
   private final ProducerArchive archive;
   private final TrimQueue trimQueue;
   private final long maxEvictedId;
@@ -73,8 +74,8 @@ public final class ProducerTable {
     maxEvictedId = producers.maxEvictedId();
     evictedTimestampMs = producers.evictedTimestampMs();
     producers.positions().forEach(position -> positions.put(position.producerId(), position));
-    maxId = positions.keySet().stream().reduce(Long.MIN_VALUE, Math::max);
-    sourceCount = (int) positions.keySet().stream().filter(ProducerTable::isSource).count();
+    maxId = positions.keySet().longStream().reduce(Long.MIN_VALUE, Math::max);
+    sourceCount = (int) positions.keySet().longStream().filter(ProducerTable::isSource).count();
   }
 
   /**
@@ -191,7 +192,7 @@ public final class ProducerTable {
           position = tryReadArchive(position.withEvictedTimestamp(ProducerPosition.UNREAD_ARCHIVE));
         }
       }
-      positions.putLast(
+      positions.putAndMoveToLast(
           batch.producerId(),
           position.advance(batch, nextOffset, record -> archiveLastRecord(input, record)));
       maxId = Math.max(maxId, batch.producerId());
