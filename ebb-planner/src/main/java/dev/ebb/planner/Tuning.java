@@ -40,7 +40,7 @@ public final class Tuning {
    * The headroom for noise, in multiples of the mean relative change of a load from one second to
    * the next. That is 0.1 on shared one-core VMs, whose slowest seconds take 1.5 times as long.
    */
-  public static final double NOISE_HEADROOM = 4;
+  public static final double NOISE_HEADROOM = 3.6;
 
   /** A worker whose load stays above this is as late as a saturated one. */
   public static final double MAX_LOAD = 0.92;
@@ -107,6 +107,12 @@ public final class Tuning {
   // Step 3: optimize.
 
   /**
+   * The headroom for noise counts this many more times, divided by the workers. In a small cluster,
+   * a slow worker's tasks find little room on the others.
+   */
+  public static final double SMALL_CLUSTER_HEADROOM = 2.5;
+
+  /**
    * The further headroom of a worker that all outputs pass, where any stall makes a window late.
    */
   public static final double OUTPUT_HEADROOM = 0.1;
@@ -127,7 +133,7 @@ public final class Tuning {
   public static final double COUNT_HYSTERESIS = 0.2;
 
   /** A level load gets workers once its excess over the target, times its seconds, is this much. */
-  public static final double MAX_OVERLOAD_SUM = 0.3;
+  public static final double MAX_OVERLOAD_SUM = 0.2;
 
   /** Further workers are added only while 10% more lower an overload by 0.1 divided by this. */
   public static final double OVERLOAD_PRICE = 10;

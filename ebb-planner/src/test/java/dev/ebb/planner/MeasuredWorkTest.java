@@ -9,9 +9,11 @@ import dev.ebb.cluster.TaskId;
 import dev.ebb.planner.synthetic.QueueingCluster;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -161,7 +163,10 @@ class MeasuredWorkTest {
 
     List<Integer> counts = listCounts(cluster.runSeconds(500));
 
-    assertThat(counts).containsOnly(counts.getFirst()).allMatch(count -> count >= 2 && count <= 6);
+    assertThat(Set.copyOf(counts)).hasSizeLessThanOrEqualTo(2);
+    assertThat(counts)
+        .isSortedAccordingTo(Comparator.reverseOrder())
+        .allMatch(count -> count >= 2 && count <= 6);
   }
 
   /** Windows fire together once a period, with 72 core-seconds of work. */

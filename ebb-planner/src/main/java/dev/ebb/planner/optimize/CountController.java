@@ -3,6 +3,7 @@ package dev.ebb.planner.optimize;
 import dev.ebb.planner.Numerics;
 import dev.ebb.planner.Tuning;
 import dev.ebb.planner.forecast.Forecast;
+import dev.ebb.planner.model.LoadModel;
 import dev.ebb.planner.model.Placement;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -137,8 +138,10 @@ final class CountController {
     if (!isWindowFull || hasGrownOnRamp || !problem.mayScaleIn() || workerCount <= minCount) {
       return Optional.empty();
     }
-    Placement busiest =
-        kept.copyWithModel(kept.getModel().scaleDemand(Numerics.divideOrZero(maxWork, work)));
+    LoadModel model = kept.getModel().scaleDemand(Numerics.divideOrZero(maxWork, work));
+    // The load that the model does not explain shows on the remaining workers only later.
+    double margin = guard.hasSettled() ? 0 : 2 * Tuning.LOAD_TOLERANCE;
+    Placement busiest = kept.copyWithModel(model.withTargetLoad(model.getTargetLoad() - margin));
     if (busiest.predictMeanLoad(workerCount - 1)
         > busiest.getModel().getTargetLoad() + Tuning.LOAD_TOLERANCE) {
       return Optional.empty();

@@ -41,14 +41,16 @@ public final class Objective {
 
   /**
    * Returns a load that is at most the target if {@code bin} holds the rate at the target load, and
-   * a surge of it without saturation.
+   * a surge of it without saturation. No further worker helps a single task.
    */
   private static double predictSizingLoad(Placement placement, Bin bin) {
-    double headroom =
-        Tuning.MAX_LOAD - Tuning.LOAD_TOLERANCE - placement.getModel().getTargetLoad();
-    double surgeLoad = placement.predictSurgeLoad(bin) - headroom;
-    return predictDivisibleLoad(placement, bin)
-        + (surgeLoad > 0 && !placement.isIndivisible(bin) ? surgeLoad : 0);
+    double targetLoad = placement.getModel().getTargetLoad();
+    double headroom = Tuning.MAX_LOAD - Tuning.LOAD_TOLERANCE - targetLoad;
+    double load =
+        placement.predictPlanningLoad(bin)
+            + Math.max(0, placement.predictSurgeLoad(bin) - headroom);
+    double maxLoad = computeClusterTarget(placement);
+    return load > maxLoad && placement.isIndivisible(bin) ? maxLoad : load;
   }
 
   static boolean hasOverloadedBin(Placement placement) {
@@ -63,7 +65,14 @@ public final class Objective {
 
   /** Returns the effective load above the target, which is negative if there is room. */
   static double computeOverload(Placement placement) {
-    return computeEffectiveLoad(placement) - placement.getModel().getTargetLoad();
+    return computeEffectiveLoad(placement) - computeClusterTarget(placement);
+  }
+
+  private static double computeClusterTarget(Placement placement) {
+    double targetLoad = placement.getModel().getTargetLoad();
+    double noiseHeadroom = Math.max(0, Tuning.MAX_TARGET_LOAD - targetLoad);
+    return targetLoad
+        - Tuning.SMALL_CLUSTER_HEADROOM * noiseHeadroom / Math.max(3, placement.countBins());
   }
 
   static double sumRisks(Placement placement) {

@@ -39,6 +39,11 @@ final class ScaleInGuard {
     return failed.count;
   }
 
+  /** Returns whether the reports show the result of the latest scale-in. */
+  boolean hasSettled() {
+    return secondsSinceRelease >= Tuning.SETTLING_SECONDS;
+  }
+
   /** Returns the fewest workers that a scale-in for {@code work} may leave. */
   int computeMinCount(double work) {
     return secondsSinceFailure < Tuning.SCALE_IN_RETRY_SECONDS
