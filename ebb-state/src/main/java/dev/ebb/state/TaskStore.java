@@ -176,6 +176,12 @@ public interface TaskStore extends AutoCloseable {
   /** Lets the store drop the entries whose deadlines are no later than {@code time}. */
   default void advanceExpiryTime(long time) {}
 
+  /**
+   * Declares that the keys with this first byte are written once and seldom read later, like output
+   * records. Their runs need no room on the disk.
+   */
+  default void markArchival(byte firstKeyByte) {}
+
   /** Returns the size of the runs and the dirty entries. */
   long getStateBytes();
 

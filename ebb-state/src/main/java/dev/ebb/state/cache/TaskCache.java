@@ -63,6 +63,13 @@ public final class TaskCache {
     return index.find(key) != CacheEntry.NONE;
   }
 
+  /** Returns whether {@code key} is cached and hot, without counting an access. */
+  public boolean isRecentlyUsed(Encoder key) {
+    long entry = index.find(key);
+    return entry != CacheEntry.NONE
+        && CacheEntry.getIdleTime(entry, shared.getTime()) < HotEntryExport.HOT_TIME_UNITS;
+  }
+
   /**
    * Has exports include {@code key}, which the task begins to use, even if it was cached as unused.
    * Returns false if it is not cached.

@@ -122,6 +122,11 @@ final class CacheLoader {
     }
   }
 
+  /** Call it once a second. */
+  void tick() {
+    readAhead.tick();
+  }
+
   /** Starts to load {@code key} unless it is cached. No task waits for that. */
   void preloadEntry(Encoder key) {
     if (!cache.tryMarkHot(key)) {

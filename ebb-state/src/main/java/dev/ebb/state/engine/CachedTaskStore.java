@@ -371,14 +371,21 @@ final class CachedTaskStore implements TaskStore, Flusher.Listener {
   }
 
   @Override
+  public void markArchival(byte firstKeyByte) {
+    runSet.markArchival(firstKeyByte);
+  }
+
+  @Override
   public long getStateBytes() {
     return runSet.getSizeBytes() + flusher.getPendingBytes() + cache.getDirtyBytes();
   }
 
   @Override
   public StateFootprint estimateFootprint() {
+    long archivalBytes = getRuns().stream().mapToLong(runSet::estimateArchivalBytes).sum();
+    double residentShare = 1 - (double) archivalBytes / Math.max(getStateBytes(), 1);
     return new StateFootprint(
-        getStateBytes() - merger.estimateGarbageBytes(),
+        Math.round(residentShare * (getStateBytes() - merger.estimateGarbageBytes())),
         getRuns().stream().mapToLong(run -> run.index.getFilterBytes()).sum());
   }
 
@@ -477,6 +484,10 @@ final class CachedTaskStore implements TaskStore, Flusher.Listener {
     return runSet.getRuns();
   }
 
+  boolean isArchival(Run run) {
+    return runSet.isArchival(run, services.getLargeRunBytes());
+  }
+
   /** Returns the runs for {@link RunReplicator}, unless the store is inactive or has just moved. */
   Optional<RunSet> findReplicatedRuns(long nowNanos) {
     return phase != Phase.INACTIVE && nowNanos - replicationStartNanos >= 0
@@ -515,6 +526,7 @@ final class CachedTaskStore implements TaskStore, Flusher.Listener {
 
   void tick() {
     merger.tick();
+    loader.tick();
     fetcher.dropIdleBlocks();
     heldReads.tick();
     cache.trimBuffers();

@@ -4,15 +4,16 @@ import dev.ebb.state.storage.Background;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Frees disk space when it is low. It deletes unused files, then local copies of uploaded runs,
- * those of standbys first, and then uploads the other runs so that it can delete them too. It does
- * not wait for checkpoints, because a task cannot take one while it replays, or waits for a flush
- * within a block.
+ * Frees disk space when it is low. It deletes local copies of archival runs, unused files, then
+ * local copies of uploaded runs, those of standbys first, and then uploads the other runs so that
+ * it can delete them too. It does not wait for checkpoints, because a task cannot take one while it
+ * replays, or waits for a flush within a block.
  */
 final class DiskReclaimer {
   private static final Logger LOG = LoggerFactory.getLogger(DiskReclaimer.class);
@@ -55,7 +56,9 @@ final class DiskReclaimer {
     isMeasuring = false;
     isDiskFull = usableBytes < (isDiskFull ? 2 : 1) * DiskReserves.FLUSH_BYTES;
     boolean isFreeingSpace =
-        usableBytes < DiskReserves.UNUSED_FILE_BYTES && services.files().deleteLongestUnusedFiles();
+        usableBytes < DiskReserves.UNUSED_FILE_BYTES
+            && (evictArchivalRuns(DiskReserves.UNUSED_FILE_BYTES - usableBytes) > 0
+                || services.files().deleteLongestUnusedFiles());
     if (usableBytes < DiskReserves.STANDBY_COPY_BYTES && !isFreeingSpace) {
       List<CachedTaskStore> standbys =
           stores.get().stream().filter(CachedTaskStore::isStandby).toList();
@@ -77,16 +80,32 @@ final class DiskReclaimer {
     }
   }
 
-  /** Takes the oldest run of each task in turn, and returns the size of the evicted ones. */
+  /** A merge would download its inputs again, until the disk is low. */
+  private long evictArchivalRuns(long missingBytes) {
+    return evictRuns(
+        stores.get(),
+        missingBytes,
+        (store, run) -> store.isArchival(run) && !run.demand.isRequired());
+  }
+
   private long evictRuns(List<CachedTaskStore> evictedStores, long missingBytes) {
-    var candidates = new ArrayDeque<>(evictedStores);
     boolean allowsRelocations = services.files().getLastUsableBytes() >= DiskReserves.MERGE_BYTES;
+    return evictRuns(
+        evictedStores, missingBytes, (_, run) -> !(run.needsRelocation && allowsRelocations));
+  }
+
+  /** Takes the oldest run of each task in turn, and returns the size of the evicted ones. */
+  private long evictRuns(
+      List<CachedTaskStore> evictedStores,
+      long missingBytes,
+      BiPredicate<CachedTaskStore, Run> isEligible) {
+    var candidates = new ArrayDeque<>(evictedStores);
     long evictedBytes = 0;
     while (evictedBytes < missingBytes && !candidates.isEmpty()) {
       CachedTaskStore store = candidates.remove();
       Optional<Run> oldest =
           store.getRuns().stream()
-              .filter(run -> run.isEvictable() && !(run.needsRelocation && allowsRelocations))
+              .filter(run -> run.isEvictable() && isEligible.test(store, run))
               .findFirst();
       if (oldest.isPresent()) {
         Run run = oldest.get();

@@ -6,7 +6,7 @@ package dev.ebb.state.engine;
  * flushes stop after it, because the log cannot be truncated without them.
  */
 final class DiskReserves {
-  /** Below this, the files of tasks that have left are deleted. */
+  /** Below this, archival runs and the files of tasks that have left are deleted. */
   static final long UNUSED_FILE_BYTES = 1536 << 20;
 
   /** Below this, {@link RunReplicator} stops. */

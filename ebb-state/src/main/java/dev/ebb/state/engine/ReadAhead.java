@@ -31,6 +31,7 @@ final class ReadAhead {
   private final TaskCache cache;
   private final RunSet runSet;
   private final Encoder neighbor = new Encoder();
+  private final ReadAheadScore score = new ReadAheadScore();
 
   /** Each entry that is read in order pays for one that is read ahead at a sequence's start. */
   private int credit;
@@ -70,6 +71,7 @@ final class ReadAhead {
     Extent extent = window.extent;
     List<Run> newerRuns = runSet.listRunsAfter(extent.run());
     var entry = new EntryCursor();
+    boolean isSampled = false;
     for (int block = extent.firstBlock(); block < extent.endBlock(); block++) {
       entry.resetToBlock(extent.sliceBlock(content, block));
       while (entry.advance()) {
@@ -78,6 +80,10 @@ final class ReadAhead {
             && hash <= window.endHash
             && !maySupersede(newerRuns, entry.getKey(), hash)) {
           cache.insertUnused(entry, neighbor);
+          if (!isSampled) {
+            isSampled = true;
+            score.sampleEntry(entry.getKey());
+          }
         }
       }
     }
@@ -88,17 +94,29 @@ final class ReadAhead {
    * Returns whether it should preload {@code successor}, which this method sets.
    */
   boolean advanceSequence(Encoder key, Encoder successor) {
-    if (!isNeighborCached(key, -1)) {
+    score.recordFirstRead(key.asBytes());
+    // A sweep of the cache also makes the next read of a slow sequence look like its first.
+    if (!KeyOrder.selectNeighbor(key, -STRIDE, neighbor) || !cache.isRecentlyUsed(neighbor)) {
       return false;
     }
     credit = Math.min(credit + 1, MAX_CREDIT);
     if (KeyOrder.selectNeighbor(key, -2 * STRIDE, neighbor)) {
       cache.markUnused(neighbor);
     }
-    return KeyOrder.selectNeighbor(key, STRIDE, successor) && !cache.contains(successor);
+    return score.isProfitable()
+        && KeyOrder.selectNeighbor(key, STRIDE, successor)
+        && !cache.contains(successor);
+  }
+
+  /** Call it once a second. */
+  void tick() {
+    score.countEvictions(cache, neighbor);
   }
 
   private int chooseSuccessorCount(Encoder key) {
+    if (!score.allowsNextRead()) {
+      return 0;
+    }
     boolean isFirst = !KeyOrder.selectNeighbor(key, -STRIDE, neighbor);
     int limit =
         isFirst

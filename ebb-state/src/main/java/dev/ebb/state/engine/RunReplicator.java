@@ -67,7 +67,7 @@ final class RunReplicator {
         .flatMap(
             runSet ->
                 runSet.getRuns().stream()
-                    .filter(run -> !run.isLocal())
+                    .filter(run -> !run.isLocal() && !store.isArchival(run))
                     .map(run -> new Candidate(runSet, run, store.isStandby())));
   }
 

@@ -1,9 +1,12 @@
 package dev.ebb.state.engine;
 
 import dev.ebb.cluster.TaskId;
+import dev.ebb.state.format.KeyOrder;
+import dev.ebb.state.format.RunIndex;
 import dev.ebb.state.storage.LocalFiles;
 import dev.ebb.state.storage.PeerClient;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -27,6 +30,7 @@ final class RunSet {
   final Set<String> unlistedObjects = new HashSet<>();
 
   private final TaskId task;
+  private final BitSet archivalFirstBytes = new BitSet();
   private final AtomicLong nextNumber;
   private volatile int epoch;
   private List<Run> runs;
@@ -41,6 +45,30 @@ final class RunSet {
     // The random start keeps names unique even if two stores were to write in one epoch.
     nextNumber = new AtomicLong(random.nextLong(MAX_FIRST_NUMBER));
     append(runs);
+  }
+
+  /** See {@link dev.ebb.state.TaskStore#markArchival}. */
+  void markArchival(byte firstKeyByte) {
+    archivalFirstBytes.set(Byte.toUnsignedInt(firstKeyByte));
+  }
+
+  /** Returns about how many bytes of {@code run} belong to archival keys. */
+  long estimateArchivalBytes(Run run) {
+    if (archivalFirstBytes.isEmpty() || run.index.isLegacy()) {
+      return 0;
+    }
+    int count = 0;
+    for (int sample = 0; sample < RunIndex.SAMPLE_COUNT; sample++) {
+      count +=
+          archivalFirstBytes.get(KeyOrder.getFirstByte(run.index.getSampleHash(sample))) ? 1 : 0;
+    }
+    return run.file.sizeBytes() * count / RunIndex.SAMPLE_COUNT;
+  }
+
+  /** Returns whether {@code run} is mostly archival, and too large to hold the latest writes. */
+  boolean isArchival(Run run, int largeRunBytes) {
+    return run.file.sizeBytes() >= largeRunBytes
+        && 2 * estimateArchivalBytes(run) > run.file.sizeBytes();
   }
 
   /** Returns an immutable list. */

@@ -45,6 +45,11 @@ public final class KeyOrder {
     return getMinHash(prefix) | LOW_MASK;
   }
 
+  /** Returns the first byte of the keys with {@code hash}, unsigned. */
+  public static int getFirstByte(long hash) {
+    return (int) (hash >>> LOW_BIT_COUNT);
+  }
+
   public static long computeHash(Encoder key) {
     return computeHash(key.getArray(), 0, key.getSize());
   }

@@ -65,6 +65,37 @@ final class ReadAheadTest {
   }
 
   @Test
+  void stopsWhileTheCacheEvictsTheSuccessorsAndResumesForAScan() {
+    TestCluster.Node node = cluster.addNode(1 << 20);
+    node.getDisk().setCapacityBytes(DiskReserves.DOWNLOAD_BYTES - 1);
+    StoreClient reader = node.openInactive(TASK, 2, writer.checkpoint(), null);
+    assertThat(countWindows(reader, 10)).isEqualTo(10);
+    countWindows(reader, 30);
+
+    assertThat(countWindows(reader, 20)).isLessThanOrEqualTo(5);
+
+    reader.retryCount = 0;
+    for (int number = 0; number < SEQUENCE_LENGTH; number++) {
+      reader.get(createKey(1, number));
+    }
+    assertThat(reader.retryCount).isLessThan(SEQUENCE_LENGTH / 3);
+  }
+
+  @Test
+  void loadsNoSuccessorIfThePredecessorWasUsedLongAgo() {
+    StoreClient reader = openRemoteReader();
+    reader.get(createKey(1, 11));
+    reader.get(createKey(1, 10));
+    long cachedBytes = reader.store.getCachedBytes();
+    cluster.simulation.runFor(Duration.ofMinutes(1));
+
+    reader.get(createKey(1, 11));
+    cluster.simulation.runFor(Duration.ofSeconds(1));
+
+    assertThat(reader.store.getCachedBytes()).isEqualTo(cachedBytes);
+  }
+
+  @Test
   void scatteredReadsCacheOnlyTheirOwnEntries() {
     StoreClient reader = openRemoteReader();
 
@@ -94,6 +125,34 @@ final class ReadAheadTest {
     assertThat(reader.get(createKey(1, 20))).isEqualTo(createValue(-1, 10));
     assertThat(reader.get(createKey(1, 21))).isNull();
     assertThat(reader.get(createKey(1, 22))).isEqualTo(createValue(-2, 10));
+  }
+
+  /** Returns in how many rounds entry 11 brought 14. No round reads 12, which is the sample. */
+  private int countWindows(StoreClient reader, int roundCount) {
+    int windowCount = 0;
+    for (int round = 0; round < roundCount; round++) {
+      reader.store.preload(createKey(1, 10));
+      cluster.simulation.runFor(Duration.ofSeconds(1));
+      reader.store.preload(createKey(1, 11));
+      cluster.simulation.runFor(Duration.ofSeconds(1));
+      reader.retryCount = 0;
+      reader.get(createKey(1, 14));
+      windowCount += reader.retryCount == 0 ? 1 : 0;
+      evictEntries(reader, round);
+    }
+    return windowCount;
+  }
+
+  /** Reads absent keys, whose tombstones exceed the cache several times. */
+  private void evictEntries(StoreClient reader, int round) {
+    for (int index = 0; index < 400; index++) {
+      var key = new Encoder();
+      key.writeRaw(new byte[8000], 0, 8000);
+      key.writeInt(round * 1000 + index);
+      key.writeByte(-1);
+      reader.get(key);
+    }
+    cluster.simulation.runFor(Duration.ofSeconds(12)); // Fetched blocks are kept for 10 s.
   }
 
   /** An inactive store downloads nothing. */

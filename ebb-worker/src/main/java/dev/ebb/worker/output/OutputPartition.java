@@ -7,6 +7,7 @@ import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.cluster.io.Cancellable;
 import dev.ebb.runtime.keyed.TaskState;
+import dev.ebb.state.TaskStore;
 import dev.ebb.worker.format.Discontinuity;
 import dev.ebb.worker.format.TaskSnapshot;
 import dev.ebb.worker.output.OutputChunk.Header;
@@ -82,6 +83,7 @@ public final class OutputPartition {
     this.state = state;
     topic = position.topic();
     table = state.openTable(TABLE_PREFIX + topic);
+    markArchival(state.getStore(), table);
     startOffset = position.startOffset();
     firstChunk = position.firstChunk();
     writtenBytes = position.writtenBytes();
@@ -90,6 +92,22 @@ public final class OutputPartition {
     maxTimestampMs = position.maxTimestampMs();
     readableEndOffset = endOffset;
     readableChunkCount = chunkCount;
+  }
+
+  /** Has {@code store} keep the old records of its output partitions only in the object store. */
+  public static void markArchivalTables(TaskStore store, List<String> tableNames) {
+    for (int table = 0; table < tableNames.size(); table++) {
+      if (tableNames.get(table).startsWith(TABLE_PREFIX)) {
+        markArchival(store, table);
+      }
+    }
+  }
+
+  /** A larger number takes several bytes, and shares the first with other tables. */
+  private static void markArchival(TaskStore store, int table) {
+    if (table <= Byte.MAX_VALUE) {
+      store.markArchival((byte) table);
+    }
   }
 
   public long getStartOffset() {

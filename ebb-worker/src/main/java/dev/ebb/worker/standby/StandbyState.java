@@ -9,6 +9,7 @@ import dev.ebb.state.RunFile;
 import dev.ebb.state.StandbyStore;
 import dev.ebb.state.TaskStore;
 import dev.ebb.state.engine.StateEngine;
+import dev.ebb.worker.output.OutputPartition;
 import dev.ebb.worker.ownership.Checkpoint;
 import dev.ebb.worker.ownership.Cut;
 import java.util.NavigableMap;
@@ -45,6 +46,7 @@ final class StandbyState {
   private CompletableFuture<StandbyStore> opening = new CompletableFuture<>();
   private @Nullable StandbyStore store;
   private int attemptCount;
+  private int markedTableCount;
   private boolean isResumed;
   private boolean isRequired;
   private boolean isClosed;
@@ -97,6 +99,10 @@ final class StandbyState {
   void confirmCut(long number, Cut cut) {
     cuts.put(number, cut);
     getStore().confirmCut(number);
+    if (markedTableCount < cut.snapshot().tableNames().size()) {
+      markedTableCount = cut.snapshot().tableNames().size();
+      OutputPartition.markArchivalTables(getStore().getStore(), cut.snapshot().tableNames());
+    }
     cuts.headMap(getStore().getAppliedCut()).clear();
   }
 
