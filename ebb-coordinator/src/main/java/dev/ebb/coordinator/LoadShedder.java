@@ -71,8 +71,7 @@ final class LoadShedder {
     settlingEndNanos.values().removeIf(endNanos -> nowNanos - endNanos >= 0);
     settlingEndNanos.put(source, nowNanos + SETTLING_NANOS);
     WorkerReport report = reports.getWorkerReport(source);
-    // Producers with a backlog, as in a bulk load, would saturate any target too.
-    if (report == null || report.throttledBatches() > 0 || isRecovering(report)) {
+    if (report == null || isRecovering(report)) {
       return;
     }
     List<Candidate> candidates = listCandidates(source, report, overload);
@@ -115,6 +114,7 @@ final class LoadShedder {
           && targetReport != null
           && !settlingEndNanos.containsKey(target)
           && !isRecovering(targetReport)
+          && targetReport.throttledBatches() == 0 // In a bulk load, idle time is no room.
           && runsChain(targetReport, task.task().chain())) {
         candidates.add(new Candidate(route, taskLoad, target, targetReport.coreCount()));
       }

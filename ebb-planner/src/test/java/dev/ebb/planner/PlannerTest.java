@@ -65,7 +65,7 @@ class PlannerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"20, 6", "200, 57", "300, 86", "5000, 200"})
+  @CsvSource({"20, 7", "200, 71", "300, 106", "5000, 200"})
   void derivesTheFlushIntervalFromTheLatencyLimit(int limitMs, int expectedFlushMs) {
     var limitedPolicy = new ScalingPolicy(1, 1, Duration.ofMillis(limitMs), Duration.ZERO);
 

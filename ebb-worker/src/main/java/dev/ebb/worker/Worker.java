@@ -241,6 +241,7 @@ public final class Worker implements AutoCloseable {
             control.getSelf().getIncarnation(),
             Compression.createCompressor(environment.isSingleMachine()),
             control::getFlushInterval,
+            this::isSaturated,
             versions::isPromptTarget,
             this::flushHandoffs);
     var background = new BackgroundScheduler(loop);
@@ -298,6 +299,10 @@ public final class Worker implements AutoCloseable {
         background,
         stateEngine,
         new CheckpointStore(loop, objectStore, control));
+  }
+
+  private boolean isSaturated() {
+    return services.resources().scheduler().isSaturated();
   }
 
   private Foreground getForeground() {

@@ -18,16 +18,17 @@ final class FlushInterval {
   private static final double FIXED_INTERVAL_COUNT = 1.5;
 
   /** The least part of an interval in which a chain processes and commits a wave. */
-  private static final double INTERVALS_PER_CHAIN = 0.5;
+  private static final double INTERVALS_PER_CHAIN = 1.0 / 3;
 
-  /** A wave takes longer on workers that execute most of the time. Its slowest one counts. */
-  private static final double INTERVALS_PER_EXECUTION_LOAD = 1.6;
+  // Between these shares of time in which workers execute, a chain's part rises to an interval.
+  private static final double LIGHT_EXECUTION_LOAD = 0.4;
+  private static final double HEAVY_EXECUTION_LOAD = 0.625;
 
   /** A smaller change is not worth shifting the ticks of all workers and producers. */
   private static final double MIN_CHANGE = 0.1;
 
   /** A short timer adds a whole interval, however few chains there are. */
-  private static final double MIN_INTERVAL_COUNT = 3;
+  private static final double MIN_INTERVAL_COUNT = 2.5;
 
   private double smoothedLoad;
   private double appliedLoad;
@@ -43,11 +44,16 @@ final class FlushInterval {
   }
 
   Duration computeInterval(Layout layout, Duration latencyLimit, int workerCount) {
+    double heaviness =
+        Math.clamp(
+            (appliedLoad - LIGHT_EXECUTION_LOAD) / (HEAVY_EXECUTION_LOAD - LIGHT_EXECUTION_LOAD),
+            0,
+            1);
     // Relays exchange frames once per interval.
     double intervalsPerChain =
         Relays.isRelayed(workerCount)
             ? 1
-            : Math.clamp(INTERVALS_PER_EXECUTION_LOAD * appliedLoad, INTERVALS_PER_CHAIN, 1);
+            : INTERVALS_PER_CHAIN + heaviness * (1 - INTERVALS_PER_CHAIN);
     double intervalCount =
         Math.max(
             MIN_INTERVAL_COUNT, FIXED_INTERVAL_COUNT + intervalsPerChain * layout.getPromptDepth());

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -67,14 +68,21 @@ public final class GroupCommit implements AutoCloseable {
       Incarnation self,
       UnaryOperator<Bytes> compressor,
       Supplier<Duration> flushInterval,
+      BooleanSupplier isSaturated,
       IntPredicate isPromptTarget,
       Runnable onEntriesDurable) {
     this.loop = loop;
     batchRounds =
-        new RoundQueue(loop, flushInterval, _ -> false, LoggedTask::sealBlock, this::commit);
+        new RoundQueue(
+            loop, flushInterval, () -> false, _ -> false, LoggedTask::sealBlock, this::commit);
     sliceRounds =
         new RoundQueue(
-            loop, flushInterval, isPromptTarget, LoggedTask::sealBlockWithPriority, this::commit);
+            loop,
+            flushInterval,
+            isSaturated,
+            isPromptTarget,
+            LoggedTask::sealBlockWithPriority,
+            this::commit);
     lateBlockTrigger = new RoundTrigger(loop, flushInterval, () -> commit(new Round()));
     deferredRounds = new DeferredRounds(loop, () -> commitNow(_ -> {}));
     logParts = new LogParts(compressor);

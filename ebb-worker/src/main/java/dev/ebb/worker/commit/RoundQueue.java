@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
@@ -31,8 +32,12 @@ final class RoundQueue implements AutoCloseable {
     }
   }
 
+  /** Each commit takes time from a saturated worker, whose triggers could cause six an interval. */
+  private static final int MAX_SATURATED_ROUNDS_PER_INTERVAL = 2;
+
   private final EventLoop loop;
   private final Supplier<Duration> flushInterval;
+  private final BooleanSupplier isSaturated;
   private final IntPredicate isPromptChain;
   private final Consumer<LoggedTask> sealer;
   private final Consumer<Round> committer;
@@ -42,6 +47,7 @@ final class RoundQueue implements AutoCloseable {
   private final ArrayDeque<StartedRound> startedRounds = new ArrayDeque<>();
   private Round nextRound = new Round();
   private boolean hasNextRoundPassedTick;
+  private long sealNanos;
   private long tickNanos = Long.MIN_VALUE;
 
   /** The blocks that have missed the latest commit. They must not wait for another wave. */
@@ -50,14 +56,17 @@ final class RoundQueue implements AutoCloseable {
   RoundQueue(
       EventLoop loop,
       Supplier<Duration> flushInterval,
+      BooleanSupplier isSaturated,
       IntPredicate isPromptChain,
       Consumer<LoggedTask> sealer,
       Consumer<Round> committer) {
     this.loop = loop;
     this.flushInterval = flushInterval;
+    this.isSaturated = isSaturated;
     this.isPromptChain = isPromptChain;
     this.sealer = sealer;
     this.committer = committer;
+    sealNanos = loop.getNanoTime();
     startTimer = new DeadlineTimer(loop, this::startRound);
     commitTimer = new DeadlineTimer(loop, this::commitFinishedRounds);
   }
@@ -69,7 +78,7 @@ final class RoundQueue implements AutoCloseable {
   /** Returns the trigger for the waves from {@code upstream}, each of which starts a round. */
   RoundTrigger getTrigger(int upstream) {
     return triggersByUpstream.computeIfAbsent(
-        upstream, _ -> new RoundTrigger(loop, flushInterval, this::startRound));
+        upstream, _ -> new RoundTrigger(loop, flushInterval, this::startRoundAfterWave));
   }
 
   /** Starts a round for the inputs that belong to no wave, unless one is about to do that. */
@@ -141,6 +150,17 @@ final class RoundQueue implements AutoCloseable {
     lateRound = new Round();
   }
 
+  private void startRoundAfterWave() {
+    long earliestNanos =
+        sealNanos + flushInterval.get().toNanos() / MAX_SATURATED_ROUNDS_PER_INTERVAL;
+    if (loop.getNanoTime() - earliestNanos < 0 && isSaturated.getAsBoolean()) {
+      hasNextRoundPassedTick = true; // A tick must not postpone it further.
+      startTimer.setDeadline(earliestNanos);
+    } else {
+      startRound();
+    }
+  }
+
   private void commitRound(Round round) {
     lateRound = round.copyUnfinishedPart();
     committer.accept(round);
@@ -152,6 +172,7 @@ final class RoundQueue implements AutoCloseable {
     if (startedRounds.isEmpty() || startedRounds.getLast().startNanos < tickNanos) {
       startedRounds.add(new StartedRound(nowNanos));
     }
+    sealNanos = nowNanos;
     Round round = nextRound;
     nextRound = new Round();
     hasNextRoundPassedTick = false;

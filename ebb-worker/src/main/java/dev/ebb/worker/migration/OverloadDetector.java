@@ -10,7 +10,9 @@ final class OverloadDetector {
   private static final int TICKS_PER_REPORT = 3;
 
   /** An overload that outlasts this many ticks has found no relief, and is reported less often. */
-  private static final int LASTING_TICK_COUNT = 12;
+  private static final int LASTING_TICK_COUNT = 36;
+
+  private static final int TICKS_PER_LASTING_REPORT = 12;
 
   private int overloadedTickCount;
 
@@ -20,7 +22,8 @@ final class OverloadDetector {
       overloadedTickCount = 0;
       return false;
     }
-    int period = overloadedTickCount < LASTING_TICK_COUNT ? TICKS_PER_REPORT : LASTING_TICK_COUNT;
+    int period =
+        overloadedTickCount < LASTING_TICK_COUNT ? TICKS_PER_REPORT : TICKS_PER_LASTING_REPORT;
     return overloadedTickCount++ % period == 0;
   }
 

@@ -135,6 +135,11 @@ public final class TaskScheduler {
     return Duration.ofNanos(isScheduled ? loop.getNanoTime() - busyStartNanos : 0);
   }
 
+  /** Returns whether the worker is into a second wave without a break. */
+  public boolean isSaturated() {
+    return getBusyTime().toNanos() > flushInterval.get().toNanos() * 3 / 2;
+  }
+
   private boolean isBehind() {
     return getBusyTime().toNanos() > flushInterval.get().toNanos() * 3 / 4;
   }

@@ -10,6 +10,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Chains 1 and 2 have prompt inputs, and chain 3 follows a combining stage. */
 class RoundQueueTest {
@@ -17,10 +19,12 @@ class RoundQueueTest {
   private final EventLoop loop = simulation.addMachine("worker").getLoop();
   private final List<Integer> sealedChains = new ArrayList<>();
   private int commitCount;
+  private boolean isSaturated;
   private final RoundQueue queue =
       new RoundQueue(
           loop,
           () -> Duration.ofMillis(90),
+          () -> isSaturated,
           chain -> chain < 3,
           task -> sealedChains.add(task.getId().chain()),
           _ -> commitCount++);
@@ -67,6 +71,19 @@ class RoundQueueTest {
     finishBlock(combined, 80);
 
     assertThat(commitCount).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 29, 62", "true, 19, 21"})
+  void startsTwoRoundsPerIntervalWhileSaturated(boolean saturated, int minCount, int maxCount) {
+    isSaturated = saturated;
+
+    for (int timeMs = 0; timeMs < 900; timeMs++) {
+      queue.getTrigger(timeMs % 2).onInput("sender");
+      simulation.runFor(Duration.ofMillis(1));
+    }
+
+    assertThat(commitCount).isBetween(minCount, maxCount);
   }
 
   private void startRound(FakeTask... tasks) {
