@@ -29,8 +29,8 @@ public final class SliceWriter {
   /** Fewer rows do not repay their columns' headers, and are packed with their frame instead. */
   private static final int MIN_RUN_RECORD_COUNT = 32;
 
-  /** Bounds what a reader unpacks at once. */
-  private static final int MAX_RUN_CELL_BYTES = 4 * SLICE_BYTES;
+  /** A run ends with the row that takes it to this size, which a reader unpacks at once. */
+  private static final int FULL_RUN_CELL_BYTES = 4 * SLICE_BYTES;
 
   /** The most that a header and a send time take. */
   private static final int MAX_PREFIX_BYTES = 35;
@@ -114,14 +114,13 @@ public final class SliceWriter {
     int cellBytes = 0;
     for (int groupIndex = handoffs.getGroupIndex(indexes[start]); count < maxCount; count++) {
       int index = indexes[start + count];
-      if (handoffs.getGroupIndex(index) != groupIndex) {
+      if (handoffs.getGroupIndex(index) != groupIndex || cellBytes >= FULL_RUN_CELL_BYTES) {
         break;
       }
       rowOffsets[count] = handoffs.getOffset(index);
       cellBytes += handoffs.getLength(index);
     }
-    if (count >= Math.max(MIN_RUN_RECORD_COUNT, form.layout().getDescriptor().length())
-        && cellBytes <= MAX_RUN_CELL_BYTES) {
+    if (count >= Math.max(MIN_RUN_RECORD_COUNT, form.layout().getDescriptor().length())) {
       entry.clear();
       HandoffRun.writeRun(form, array, rowOffsets, count, cellBytes, entry);
       payload.writeBytes(entry.asBytes());
