@@ -55,7 +55,18 @@ One thread, with each time divided by that of parsing the same records' JSON in 
 | Typed columns | 0.44 | 0.70 | 0.31 | 13.7 |
 | Also shared words | 0.34 | 0.57 | 0.30 | 13.6 |
 
-A click with three strings, a nullable one, a time and a price took 288 and 151 ns to send and read as columns, and 295 and 183 ns as varints, for 19.6 and 19.3 bytes.
+Other records, in ns to send and to read, from one JVM in which all took turns:
+
+| Record | Columns | Varints, packed per frame | Bytes |
+| --- | --- | --- | --- |
+| The fleet's sample | 86 + 42 | 127 + 88 | 13.6; 10.4 |
+| Three strings, a nullable one, a time and a price | 261 + 170 | 305 + 211 | 19.5; 19.3 |
+| A `Message` with JSON | 237 + 187 | 268 + 197 | 116; 120 |
+| A UUID as a string | 105 + 55 | 127 + 76 | 36.1; 36.0 |
+| A number, an `Instant`, a `BigDecimal` and a list | 218 + 229 | 194 + 182 | 8.8; 9.2 |
+
+So a type keeps its varints if a quarter of its columns would only wrap an encoding. Frames within one machine were never packed, so rows with texts are converted there too.
+**That conversion is a loss:** 42 ns for the record with strings, and 83 ns for a `Message`. The sender cannot skip the cells there, since a replay on other addresses must give the same checksum.
 
 **The fleet's handoffs grew by about 3 bytes per event.** The benchmark's digests depend only on a truck's number of positions, so a frame of thousands repeats them, and a slice of hundreds does not. Real hashes gain nothing either way.
 

@@ -276,6 +276,7 @@ public final class Worker implements AutoCloseable {
             loop,
             environment.batchDecoder(),
             !environment.isWarmUp(),
+            environment.isSingleMachine(),
             new OverdueCallRegistry(
                 loop, network, control.getSelf().getIncarnation(), this::findAddress),
             groupCommit,

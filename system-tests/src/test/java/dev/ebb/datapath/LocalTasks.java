@@ -133,6 +133,7 @@ final class LocalTasks implements ChainOutput {
                 task,
                 topology.layout(),
                 TaskSnapshot.EMPTY,
+                /* isSingleMachine= */ false,
                 () -> Long.MAX_VALUE,
                 readyChannels::add,
                 () -> {}));

@@ -1,6 +1,7 @@
 package dev.ebb.api.codec;
 
 import dev.ebb.api.codec.CellLayout.Kind;
+import java.util.Arrays;
 
 /**
  * Writes and reads the values of another codec in a {@link CellLayout}, straight from the accessors
@@ -25,9 +26,10 @@ public record CellCodec(CellLayout layout, Codec<Object> rows) {
     return new CellFields.Encoded(Kind.ENCODED, FunctionCodec.eraseType(codec)).toCodec();
   }
 
-  /** Returns false if a row only wraps the usual encoding. */
-  public boolean hasTypedColumns() {
-    return layout.getColumnCount() != 1 || layout.getColumn(0).kind() != Kind.ENCODED;
+  /** Returns whether under a quarter of the columns are encoded, which costs more than no cells. */
+  public boolean isMostlyTyped() {
+    return 4 * layout.countColumns(Kind.ENCODED)
+        < Arrays.stream(Kind.values()).mapToInt(layout::countColumns).sum();
   }
 
   /** Reuses the classes that were compiled for the records within {@code codec}. */

@@ -1,6 +1,7 @@
 package dev.ebb.api.codec;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -12,6 +13,8 @@ import java.util.List;
 public final class CellLayout {
   /** Bounds the columns of a layout and of its variants, and thus their depth. */
   static final int MAX_DESCRIPTOR_BYTES = 1024;
+
+  private static final Kind[] KINDS = Kind.values();
 
   static final CellLayout EMPTY = new CellLayout(List.of());
 
@@ -52,10 +55,11 @@ public final class CellLayout {
     }
   }
 
-  private static final Kind[] KINDS = Kind.values();
-
   private final Column[] columns;
   private final Bytes descriptor;
+
+  /** The columns of this layout and of its variants, by their kind. */
+  private final int[] countsByKind = new int[KINDS.length];
 
   @SuppressWarnings("EnumOrdinal")
   CellLayout(List<Column> columns) {
@@ -64,8 +68,10 @@ public final class CellLayout {
     encoder.writeVarLong(columns.size());
     for (Column column : columns) {
       encoder.writeVarLong(column.kind.ordinal() + (long) column.variants.size());
+      countsByKind[column.kind.ordinal()]++;
       for (CellLayout variant : column.variants) {
         encoder.writeRaw(variant.descriptor.array(), 0, variant.descriptor.length());
+        Arrays.setAll(countsByKind, kind -> countsByKind[kind] + variant.countsByKind[kind]);
       }
     }
     descriptor = encoder.asBytes();
@@ -99,6 +105,12 @@ public final class CellLayout {
 
   public int getColumnCount() {
     return columns.length;
+  }
+
+  /** Returns the number of columns of {@code kind}, with those of all variants. */
+  @SuppressWarnings("EnumOrdinal")
+  public int countColumns(Kind kind) {
+    return countsByKind[kind.ordinal()];
   }
 
   public Column getColumn(int index) {

@@ -31,6 +31,7 @@ final class HandoffSender {
   private final CRC32C checksum;
   private final Codec<Object> codec;
   private final Lazy<CellCodec> cellCodec;
+  private final Lazy<Boolean> isMostlyTyped;
   private final boolean mayUseFormat;
   private final boolean carriesOrigins;
   private final boolean maySendRows;
@@ -54,6 +55,7 @@ final class HandoffSender {
     this.checksum = checksum;
     codec = SelfDescribingCodec.enableWithin(edge.input().codec());
     cellCodec = new Lazy<>(() -> CellCodec.of(codec));
+    isMostlyTyped = new Lazy<>(() -> cellCodec.get().isMostlyTyped());
     KeyType<Object> sentKeyType = edge.input().keySelector() == null ? edge.getKeyType() : null;
     mayUseFormat =
         KeyCodecs.mayUseFormat(codec)
@@ -172,7 +174,7 @@ final class HandoffSender {
 
   /** A record's form must depend on the edge and the record alone, since the checksum covers it. */
   private boolean sendsRows() {
-    return maySendRows && cellCodec.get().hasTypedColumns();
+    return maySendRows && isMostlyTyped.get();
   }
 
   private HandoffBuffer getBuffer() {

@@ -1,6 +1,8 @@
 package dev.ebb.runtime.operator;
 
 import dev.ebb.api.codec.Bytes;
+import dev.ebb.api.codec.CellLayout;
+import dev.ebb.api.codec.CellLayout.Kind;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.runtime.packing.ColumnPacker;
 import java.util.Objects;
@@ -41,15 +43,21 @@ public final class SliceWriter {
   private final Encoder payload = new Encoder();
   private final Encoder entry = new Encoder();
   private final int[] rowOffsets = new int[ColumnPacker.MAX_ROW_COUNT];
-
   private final TargetSorter sorter = new TargetSorter();
+  private boolean packsTexts;
 
   private SliceWriter() {}
 
-  /** Passes on the slices of {@code handoffs}, in the order of their targets' first records. */
-  public static void writeSlices(HandoffBuffer handoffs, SliceConsumer consumer) {
+  /**
+   * Passes on the slices of {@code handoffs}, in the order of their targets' first records.
+   *
+   * @param packsTexts false within one machine, where copying a text costs less than packing it
+   */
+  public static void writeSlices(
+      HandoffBuffer handoffs, boolean packsTexts, SliceConsumer consumer) {
     SliceWriter writer = Objects.requireNonNullElseGet(WRITERS.get(), SliceWriter::new);
     WRITERS.set(null); // A failure may leave it in any state.
+    writer.packsTexts = packsTexts;
     writer.sorter.sortByTarget(
         handoffs,
         (indexes, start, end) -> writer.writeChannel(handoffs, indexes, start, end, consumer));
@@ -120,7 +128,7 @@ public final class SliceWriter {
       rowOffsets[count] = handoffs.getOffset(index);
       cellBytes += handoffs.getLength(index);
     }
-    if (count >= Math.max(MIN_RUN_RECORD_COUNT, form.layout().getDescriptor().length())) {
+    if (shouldPack(form.layout(), count)) {
       entry.clear();
       HandoffRun.writeRun(form, array, rowOffsets, count, cellBytes, entry);
       payload.writeBytes(entry.asBytes());
@@ -130,6 +138,11 @@ public final class SliceWriter {
       }
     }
     return start + count;
+  }
+
+  private boolean shouldPack(CellLayout layout, int rowCount) {
+    return rowCount >= Math.max(MIN_RUN_RECORD_COUNT, layout.getDescriptor().length())
+        && (packsTexts || layout.countColumns(Kind.TEXT) + layout.countColumns(Kind.ENCODED) == 0);
   }
 
   /** Most lengths have one byte, so the encoding can be written in place. */

@@ -66,7 +66,7 @@ class ColumnPackerTest {
       }
     }
     assertThat(SUBJECTS)
-        .filteredOn(subject -> subject.cells.hasTypedColumns())
+        .filteredOn(subject -> subject.cells.isMostlyTyped())
         .hasSizeGreaterThan(SUBJECTS.size() / 2);
   }
 

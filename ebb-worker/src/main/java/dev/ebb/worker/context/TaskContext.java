@@ -63,6 +63,7 @@ public record TaskContext(
             id,
             pipeline.getLayout(),
             snapshot,
+            worker.isSingleMachine(),
             limits::getOutboxBytes,
             worker.onChannelReady(),
             onUnblocked);

@@ -23,6 +23,7 @@ public record WorkerResources(
     EventLoop loop,
     BatchDecoder batchDecoder,
     boolean mayCallServices,
+    boolean isSingleMachine,
     OverdueCallRegistry overdueCalls,
     GroupCommit groupCommit,
     TaskScheduler scheduler,

@@ -32,12 +32,12 @@ final class OpenHandoffs {
   }
 
   /** Turns the records into slices, and forgets them. */
-  void writeSlices(SliceWriter.SliceConsumer consumer) {
+  void writeSlices(boolean packsTexts, SliceWriter.SliceConsumer consumer) {
     HandoffBuffer buffer = records;
     if (buffer == null) {
       return;
     }
-    SliceWriter.writeSlices(buffer, consumer);
+    SliceWriter.writeSlices(buffer, packsTexts, consumer);
     records = null;
     buffer.clear();
     SPARE_BUFFERS.offerFirst(buffer);

@@ -41,6 +41,7 @@ public final class Outbox {
 
   private final Executor loop;
   private final TaskId task;
+  private final boolean isSingleMachine;
   private final LongSupplier limitBytes;
   private final Consumer<Channel> onChannelReady;
   private final Runnable onProgress;
@@ -73,11 +74,13 @@ public final class Outbox {
       TaskId task,
       Layout layout,
       TaskSnapshot snapshot,
+      boolean isSingleMachine,
       LongSupplier limitBytes,
       Consumer<Channel> onChannelReady,
       Runnable onProgress) {
     this.loop = loop;
     this.task = task;
+    this.isSingleMachine = isSingleMachine;
     this.limitBytes = limitBytes;
     this.onChannelReady = onChannelReady;
     this.onProgress = onProgress;
@@ -131,6 +134,7 @@ public final class Outbox {
     long producedTimeMs = block.sampleOriginTimeMs(Input.Produced.class);
     var slices = new HeldSlices(channelsByTarget.length);
     openHandoffs.writeSlices(
+        /* packsTexts= */ !isSingleMachine,
         (targetChain, targetShard, recordCount, payload) -> {
           long timeMs = targetChain == task.chain() ? producedTimeMs : originTimeMs;
           slices.addSlice(

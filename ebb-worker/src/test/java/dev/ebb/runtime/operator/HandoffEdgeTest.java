@@ -92,6 +92,7 @@ class HandoffEdgeTest {
     var runs = new ArrayList<Input.Slice>();
     SliceWriter.writeSlices(
         source.handoffBuffer,
+        /* packsTexts= */ true,
         (chain, shard, recordCount, payload) ->
             runs.add(
                 new Input.Slice(

@@ -49,6 +49,7 @@ class HandoffRunTest {
       TOPOLOGY.getLinkIndex(TOPOLOGY.graph().listHandoffEdges().getLast());
 
   private final Random random = new Random(1);
+  private boolean packsTexts = true;
 
   @ParameterizedTest
   @ValueSource(ints = {1, 31, 32, 513, 1100, 9000, 40_000})
@@ -104,6 +105,7 @@ class HandoffRunTest {
 
       SliceWriter.writeSlices(
           handoffs,
+          /* packsTexts= */ true,
           (chain, shard, recordCount, payload) -> {
             var entries = new Decoder(payload);
             for (int index = 0; index < recordCount; index++) {
@@ -168,6 +170,14 @@ class HandoffRunTest {
     assertThat(writeSlices(readings, 1).getFirst().payload().length()).isBetween(1000, 1100);
   }
 
+  @Test
+  void leavesRowsWithTextsUnpackedWithinOneMachine() {
+    List<Reading> readings = createReadings(3000, 0);
+    packsTexts = false;
+
+    assertThat(writeSlices(readings, 1)).isEqualTo(writeSlices(readings, 0));
+  }
+
   private List<Reading> createReadings(int count, double faultShare) {
     return ScopedValue.where(Reading.IS_SENDER, true)
         .call(
@@ -204,6 +214,7 @@ class HandoffRunTest {
     var slices = new ArrayList<Input.Slice>();
     SliceWriter.writeSlices(
         handoffs,
+        packsTexts,
         (_, _, recordCount, payload) ->
             slices.add(createSlice(slices.size(), recordCount, payload)));
     return slices;

@@ -94,6 +94,7 @@ class OutboxTest {
         new TaskId(0, 0),
         topology.layout(),
         TaskSnapshot.EMPTY,
+        /* isSingleMachine= */ false,
         () -> Long.MAX_VALUE,
         _ -> {},
         () -> {});

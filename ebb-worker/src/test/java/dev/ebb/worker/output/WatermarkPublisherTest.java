@@ -101,6 +101,7 @@ class WatermarkPublisherTest {
         new TaskId(0, 0),
         topology.layout(),
         TaskSnapshot.EMPTY,
+        /* isSingleMachine= */ false,
         () -> Long.MAX_VALUE,
         _ -> {},
         () -> {});
