@@ -41,8 +41,12 @@ public sealed interface RecoveryStep {
   /** Takes from {@code delta} what is later than the metadata. They follow by ascending version. */
   record ApplyDelta(MetadataDelta delta) implements RecoveryStep {}
 
-  /** Lets the leader assign the tasks. */
-  record Finish() implements RecoveryStep {}
+  /**
+   * Lets the leader assign the tasks.
+   *
+   * @param featureLevel the highest that the leader has read, which may exceed the snapshot's
+   */
+  record Finish(int featureLevel) implements RecoveryStep {}
 
   /** Is no part of a recovery: makes a migration's snapshot the metadata of an empty Raft log. */
   record ImportSnapshot(int partCount) implements RecoveryStep {}

@@ -1,5 +1,6 @@
 package dev.ebb.coordinator.history;
 
+import dev.ebb.api.compat.FeatureLevel;
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.control.MetadataClient;
 import dev.ebb.cluster.io.EventLoop;
@@ -195,7 +196,8 @@ public final class MetadataRecovery implements AutoCloseable {
           deltas.size(),
           progress.losses());
       commitStage(
-          deltas.stream().map(RecoveryStep.ApplyDelta::new).toList(), new RecoveryStep.Finish());
+          deltas.stream().map(RecoveryStep.ApplyDelta::new).toList(),
+          new RecoveryStep.Finish(FeatureLevel.getActive().getNumber()));
     }
   }
 

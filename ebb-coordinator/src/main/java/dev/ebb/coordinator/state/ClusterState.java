@@ -248,6 +248,9 @@ public final class ClusterState {
       }
       case Command.Recover(RecoveryStep step) -> {
         recovery.applyStep(step);
+        if (step instanceof RecoveryStep.Finish(int level)) {
+          featureLevel = Math.max(featureLevel, level);
+        }
         yield ACCEPTED;
       }
       case Command.RaiseFeatureLevel(int level) -> raiseFeatureLevel(level);

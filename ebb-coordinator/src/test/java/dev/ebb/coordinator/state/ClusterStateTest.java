@@ -6,7 +6,6 @@ import static dev.ebb.coordinator.Fixtures.createDescriptor;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.ebb.api.compat.FeatureLevel;
 import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.Address;
 import dev.ebb.cluster.Incarnation;
@@ -26,14 +25,13 @@ import dev.ebb.cluster.metadata.Command.ReleaseWorker;
 import dev.ebb.cluster.metadata.Command.RetainTask;
 import dev.ebb.cluster.metadata.Command.SetStatus;
 import dev.ebb.cluster.metadata.Command.TransferTask;
-import dev.ebb.cluster.metadata.Deployment;
 import dev.ebb.cluster.metadata.LogCommand;
 import dev.ebb.cluster.metadata.LogRange;
 import dev.ebb.cluster.metadata.Member;
 import dev.ebb.cluster.metadata.Member.Status;
-import dev.ebb.cluster.metadata.NodeDescriptor;
 import dev.ebb.cluster.metadata.Ownership;
 import dev.ebb.cluster.metadata.RecoveryOverride;
+import dev.ebb.cluster.metadata.RecoveryStep;
 import dev.ebb.cluster.metadata.Segment;
 import dev.ebb.cluster.metadata.TaskFaults;
 import java.util.List;
@@ -42,7 +40,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ClusterStateTest {
   private static final TaskId TASK = new TaskId(0, 0);
@@ -322,42 +319,19 @@ class ClusterStateTest {
     assertThat(state.getFeatureLevel()).isEqualTo(level);
   }
 
-  /** A recovery installs a snapshot from before a raise, which the running nodes have adopted. */
   @Test
-  @ExpectedToFail(
-      value = "The state has only the level of the snapshot",
-      withExceptions = AssertionError.class)
-  void reportsTheWrittenFeatureLevelAfterARecovery() {
-    state = new ClusterState();
-    Deployment first = createDeployment(2);
-    assertAccepted(new Deploy("first", first.withLayout(first.layout().withFirstBinaryVersion(0))));
-    joinWithLevel(A, FeatureLevel.FIRST.getNumber());
-    byte[] snapshot = state.createSnapshot();
-    FeatureLevel.adopt(Revision.LATEST.getNumber());
+  void takesTheFeatureLevelOfTheRunningNodesInARecovery() {
+    int raisedLevel = Revision.LATEST.getNumber() + 1;
+    assertAccepted(
+        new Command.Recover(new RecoveryStep.AddSnapshotPart(0, state.createSnapshot())));
+    assertAccepted(new Command.Recover(new RecoveryStep.InstallSnapshot(1, 7, 0)));
+    state = state.getRecovery().getInstalledState();
+    assertAccepted(new Command.Recover(new RecoveryStep.EndInventory()));
 
-    assertThat(ClusterState.fromSnapshot(snapshot).getFeatureLevel())
-        .isEqualTo(FeatureLevel.getWritten().getNumber());
-  }
+    assertAccepted(new Command.Recover(new RecoveryStep.Finish(raisedLevel)));
 
-  private void joinWithLevel(Incarnation worker, int maxFeatureLevel) {
-    NodeDescriptor node = createJoin(worker, false).descriptor();
-    var descriptor =
-        new NodeDescriptor(
-            worker,
-            false,
-            node.address(),
-            node.kafkaAddress(),
-            node.zone(),
-            0,
-            "",
-            0,
-            0,
-            false,
-            null,
-            maxFeatureLevel,
-            /* networkIdentity= */ "",
-            /* processNonce= */ 0);
-    assertAccepted(new Join(descriptor, 0, false));
+    assertThat(state.getRecovery().isPending()).isFalse();
+    assertThat(state.getFeatureLevel()).isEqualTo(raisedLevel);
   }
 
   private Member joinAt(Incarnation incarnation, Address address) {
