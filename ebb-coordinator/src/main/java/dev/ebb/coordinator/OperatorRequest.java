@@ -42,6 +42,5 @@ public sealed interface OperatorRequest {
   /** Ends a rolling upgrade, after which no node of an earlier release can run. */
   record RaiseFeatureLevel(int level) implements OperatorRequest {}
 
-  /** Exists from feature level 5 on. */
   record ConfigureTopic(CatalogChange.ConfigureTopic change) implements OperatorRequest {}
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
+import dev.ebb.api.codec.RevisionCodec;
 import dev.ebb.api.compat.CodecRules;
 import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.metadata.Deployment;
@@ -117,8 +118,8 @@ class CodecRulesDeployTest {
         deployment.withLayout(
             layout.withLinks(
                 layout.links().stream().map(CodecRulesDeployTest::removeSampleKeys).toList()));
-    return Deployment.CODEC.fromByteArray(
-        Revision.V4.call(() -> Deployment.CODEC.toByteArray(unsampled)));
+    var codec = new RevisionCodec<>(Deployment.class, Revision.V4);
+    return codec.fromByteArray(codec.toByteArray(unsampled));
   }
 
   /** They were selected with the latest rules, which release 0.4.0 does not have. */

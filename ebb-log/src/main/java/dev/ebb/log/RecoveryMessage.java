@@ -70,8 +70,7 @@ public sealed interface RecoveryMessage {
    *
    * @param incarnationTokens those of the latest incarnations that have used its disk
    */
-  record SegmentList(
-      Incarnation replica, List<File> files, @Since(Revision.V5) List<Long> incarnationTokens)
+  record SegmentList(Incarnation replica, List<File> files, List<Long> incarnationTokens)
       implements RecoveryMessage {
     /** {@code isCopy} if a {@link Copy} created it, or if it is known to be old. */
     public record File(SegmentId segment, Segment.Extent extent, boolean isCopy) {}

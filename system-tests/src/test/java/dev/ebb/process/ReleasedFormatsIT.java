@@ -26,7 +26,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Compares the types of messages and versioned objects with the lists of earlier releases. Those of
- * levels 4 and 5 have only the types that a migration leaves. A renamed type needs its new name in
+ * levels 3 to 5 have only the types that a migration leaves. A renamed type needs its new name in
  * the lists.
  */
 class ReleasedFormatsIT {
@@ -47,7 +47,7 @@ class ReleasedFormatsIT {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {4, 5})
+  @ValueSource(ints = {3, 4, 5})
   void keepsTheReleasedFormatsOfALevel(int level) throws Exception {
     List<String[]> released =
         Files.readAllLines(EbbProcesses.STORED_DATA.resolve("level-" + level + ".txt")).stream()

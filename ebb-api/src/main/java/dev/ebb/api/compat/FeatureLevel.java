@@ -35,12 +35,6 @@ public final class FeatureLevel {
     return ACTIVE.get();
   }
 
-  /** Returns the revision to write in: that of the running block, if it can be written. */
-  public static Revision getWritten() {
-    Revision current = Revision.getCurrent();
-    return current.isBefore(FIRST) ? FIRST : current;
-  }
-
   /** Raises this process's level to at least {@code level}, which this release must support. */
   public static void adopt(int level) {
     if (level > Revision.LATEST.getNumber()) {

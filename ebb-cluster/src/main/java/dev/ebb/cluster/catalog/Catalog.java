@@ -1,7 +1,5 @@
 package dev.ebb.cluster.catalog;
 
-import dev.ebb.api.compat.Revision;
-import dev.ebb.api.compat.Since;
 import dev.ebb.cluster.Outcome;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -34,9 +32,7 @@ public final class Catalog {
 
   /** The catalog's content, with the least recently updated group first. */
   public record Snapshot(
-      List<GroupRecord> groups,
-      List<TopicSettings> topics,
-      @Since(Revision.V4) List<Connector> connectors) {
+      List<GroupRecord> groups, List<TopicSettings> topics, List<Connector> connectors) {
     public static final Snapshot EMPTY = new Snapshot(List.of(), List.of(), List.of());
 
     /** Returns the form that may be written to an object store or a backup. */

@@ -1,7 +1,5 @@
 package dev.ebb.cluster.catalog;
 
-import dev.ebb.api.compat.Revision;
-import dev.ebb.api.compat.Since;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +22,7 @@ public sealed interface CatalogChange {
       long timeMs,
       @Nullable Generation generation,
       List<CommittedOffset> offsets,
-      @Since(Revision.V4) @Nullable String owner)
+      @Nullable String owner)
       implements CatalogChange {}
 
   /** Deletes a group. Rejected unless it has {@code expectedRevision}, or is absent. */

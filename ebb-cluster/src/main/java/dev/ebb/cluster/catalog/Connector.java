@@ -1,7 +1,5 @@
 package dev.ebb.cluster.catalog;
 
-import dev.ebb.api.compat.Revision;
-import dev.ebb.api.compat.Since;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +17,7 @@ public record Connector(
     State state,
     @Nullable Long rewindTimeMs,
     @Nullable SourceAssignment assignment,
-    @Since(Revision.V5) long rewindId) {
+    long rewindId) {
   /** Only the first two have settings. */
   public enum State {
     PREPARING,

@@ -1,8 +1,6 @@
 package dev.ebb.cluster.catalog;
 
 import dev.ebb.api.codec.Bytes;
-import dev.ebb.api.compat.Revision;
-import dev.ebb.api.compat.Since;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +16,7 @@ public record Generation(
     String protocolType,
     String protocolName,
     List<Member> members,
-    @Since(Revision.V4) boolean isIncremental) {
+    boolean isIncremental) {
   public static final Generation NONE = new Generation(0, "", "", List.of());
 
   /** Describes a generation of the classic protocol. */

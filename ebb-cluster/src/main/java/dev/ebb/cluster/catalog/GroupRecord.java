@@ -1,7 +1,5 @@
 package dev.ebb.cluster.catalog;
 
-import dev.ebb.api.compat.Revision;
-import dev.ebb.api.compat.Since;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +17,7 @@ public record GroupRecord(
     long updateTimeMs,
     Generation generation,
     List<CommittedOffset> offsets,
-    @Since(Revision.V4) @Nullable String owner) {
+    @Nullable String owner) {
   public static final long ABSENT_REVISION = 0;
 
   /** Kafka's default for {@code offsets.retention.minutes}. */

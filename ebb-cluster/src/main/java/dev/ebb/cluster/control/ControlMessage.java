@@ -149,7 +149,7 @@ public sealed interface ControlMessage {
       OBJECT_STORE,
       CLIENT_CONNECTIONS,
 
-      /** The room for a worker's state files. It needs feature level 5. */
+      /** The room for a worker's state files. */
       DISK_SPACE
     }
   }
@@ -160,9 +160,7 @@ public sealed interface ControlMessage {
    * @param tasks those whose reports have named one
    */
   record LoadingTables(
-      List<String> names,
-      @Since(Revision.V5) List<RowRequest> rowRequests,
-      @Since(Revision.V6) List<TaskId> tasks)
+      List<String> names, List<RowRequest> rowRequests, @Since(Revision.V6) List<TaskId> tasks)
       implements ControlMessage {}
 
   /** Tells an unallocated node that it is being provisioned. */

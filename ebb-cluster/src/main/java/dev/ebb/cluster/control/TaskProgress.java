@@ -1,7 +1,5 @@
 package dev.ebb.cluster.control;
 
-import dev.ebb.api.compat.Revision;
-import dev.ebb.api.compat.Since;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +18,7 @@ public record TaskProgress(
     List<Output> outputs,
     List<Counters.Count> counts,
     @Nullable List<String> loadingTables,
-    @Since(Revision.V5) List<RowRequest> rowRequests) {
+    List<RowRequest> rowRequests) {
   public static final TaskProgress EMPTY =
       new TaskProgress(List.of(), List.of(), List.of(), List.of(), null, List.of());
 

@@ -66,7 +66,7 @@ public final class VersionedCodec<T> implements Codec<T> {
 
   /** Returns the version to write now, for a format that stores it apart from the content. */
   public int getWrittenVersion() {
-    return firstVersion + FeatureLevel.getWritten().getNumber() - FeatureLevel.FIRST.getNumber();
+    return firstVersion + FeatureLevel.getActive().getNumber() - FeatureLevel.FIRST.getNumber();
   }
 
   /** Returns the codec of the content that follows a {@link #getWrittenVersion written version}. */

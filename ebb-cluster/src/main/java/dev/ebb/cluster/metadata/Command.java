@@ -1,7 +1,5 @@
 package dev.ebb.cluster.metadata;
 
-import dev.ebb.api.compat.Revision;
-import dev.ebb.api.compat.Since;
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.TaskId;
@@ -104,7 +102,7 @@ public sealed interface Command {
       @Nullable String checkpoint,
       long startIndex,
       int version,
-      @Since(Revision.V4) boolean keepsFaults)
+      boolean keepsFaults)
       implements Command {
     /** Creates the commit of a task that has no record to skip, and is not stopped. */
     public CommitCheckpoint(
@@ -212,9 +210,6 @@ public sealed interface Command {
   /** Raises the feature level. Rejected unless each node that is expected to run supports it. */
   record RaiseFeatureLevel(int level) implements Command {}
 
-  /**
-   * Notes that the object store has a snapshot with the members up to {@code lastGeneration}. It
-   * needs feature level 5.
-   */
+  /** Notes that the object store has a snapshot with the members up to {@code lastGeneration}. */
   record RecordUpload(int lastGeneration) implements Command {}
 }

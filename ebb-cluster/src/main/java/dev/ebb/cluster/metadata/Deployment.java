@@ -1,10 +1,9 @@
 package dev.ebb.cluster.metadata;
 
 import dev.ebb.api.codec.Codec;
-import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.io.VersionedCodec;
-import dev.ebb.cluster.metadata.compat.MetadataDecoders;
+import dev.ebb.cluster.metadata.compat.LegacyLayoutCodec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +28,7 @@ public record Deployment(
           "deployment",
           2,
           Deployment.class,
-          Map.of(1, MetadataDecoders.createCodec(Deployment.class, Revision.V3)::decode));
+          Map.of(1, LegacyLayoutCodec.createDeploymentCodec()::decode));
 
   /** The largest encoded size. A Raft entry must hold it. */
   public static final int MAX_BYTES = 1 << 20;

@@ -1,7 +1,5 @@
 package dev.ebb.cluster.metadata;
 
-import dev.ebb.api.compat.Revision;
-import dev.ebb.api.compat.Since;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,8 +13,4 @@ import org.jspecify.annotations.Nullable;
  * @param isKeyed whether the record is known to have passed a {@code keyBy}
  */
 public record FailedRecord(
-    long position,
-    @Nullable String call,
-    String reason,
-    @Since(Revision.V4) boolean isReplayed,
-    @Since(Revision.V5) boolean isKeyed) {}
+    long position, @Nullable String call, String reason, boolean isReplayed, boolean isKeyed) {}

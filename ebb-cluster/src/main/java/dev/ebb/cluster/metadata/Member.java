@@ -1,7 +1,5 @@
 package dev.ebb.cluster.metadata;
 
-import dev.ebb.api.compat.Revision;
-import dev.ebb.api.compat.Since;
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.NodeId;
 
@@ -17,8 +15,8 @@ public record Member(
     NodeDescriptor descriptor,
     int generation,
     Status status,
-    @Since(Revision.V5) boolean hasMoved,
-    @Since(Revision.V5) boolean hasNoOutage) {
+    boolean hasMoved,
+    boolean hasNoOutage) {
   /** What a member may be used for. */
   public enum Status {
     /** Running, but not allocated: it gets no tasks and no new log replicas. */

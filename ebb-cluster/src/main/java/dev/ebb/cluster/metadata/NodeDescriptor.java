@@ -1,7 +1,6 @@
 package dev.ebb.cluster.metadata;
 
 import dev.ebb.api.compat.Revision;
-import dev.ebb.api.compat.Since;
 import dev.ebb.cluster.Address;
 import dev.ebb.cluster.Incarnation;
 import org.jspecify.annotations.Nullable;
@@ -29,11 +28,11 @@ public record NodeDescriptor(
     String dataDirectory,
     long memoryBytes,
     long diskBytes,
-    @Since(Revision.V4) boolean isPreemptible,
-    @Since(Revision.V4) @Nullable CoordinatorProcess parent,
-    @Since(Revision.V4) int maxFeatureLevel,
-    @Since(Revision.V5) String networkIdentity,
-    @Since(Revision.V5) long processNonce) {
+    boolean isPreemptible,
+    @Nullable CoordinatorProcess parent,
+    int maxFeatureLevel,
+    String networkIdentity,
+    long processNonce) {
   /** Describes a node that is one process. */
   public NodeDescriptor(
       Incarnation incarnation,

@@ -1,7 +1,5 @@
 package dev.ebb.cluster.metadata;
 
-import dev.ebb.api.compat.Revision;
-import dev.ebb.api.compat.Since;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -18,8 +16,8 @@ public record TaskFaults(
     int crashCount,
     String lastError,
     RecoveryOverride waiver,
-    @Since(Revision.V2) @Nullable FailedRecord failedRecord,
-    @Since(Revision.V2) List<FailedRecord> recordsToSkip) {
+    @Nullable FailedRecord failedRecord,
+    List<FailedRecord> recordsToSkip) {
   public static final TaskFaults NONE = new TaskFaults(0, "", RecoveryOverride.NONE);
 
   /** The first crash may have had another cause. The second is a replay on a new JVM. */

@@ -1,7 +1,5 @@
 package dev.ebb.cluster.trace;
 
-import dev.ebb.api.compat.Revision;
-import dev.ebb.api.compat.Since;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.TaskId;
 import java.util.List;
@@ -23,7 +21,7 @@ public record TraceReport(
     Map<Integer, Map<String, Long>> stageNanos,
     Map<NodeId, Long> commitMsByReplica,
     List<TaskDiagnostics> tasks,
-    @Since(Revision.V5) List<TaskId> disconnectedTasks) {
+    List<TaskId> disconnectedTasks) {
   public static final TraceReport EMPTY =
       new TraceReport(List.of(), Map.of(), Map.of(), Map.of(), List.of());
 

@@ -13,7 +13,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -195,11 +194,7 @@ final class PeerProbe implements AutoCloseable {
       peers.forEach(Peer::disconnect);
       return;
     }
-    var answered =
-        new Configuration(
-            answer.position(),
-            answer.members(),
-            Objects.requireNonNullElse(answer.generation(), configuration.generation()));
+    var answered = new Configuration(answer.position(), answer.members(), answer.generation());
     if (configuration.isBehind(answered)
         && Stream.concat(listClusterIds(), Stream.ofNullable(answer.clusterId())).distinct().count()
             <= 1) {
@@ -231,7 +226,7 @@ final class PeerProbe implements AutoCloseable {
       generations.put(self, stored.generation());
     }
     for (Answer answer : listAnswers()) {
-      if (answer.generation() != null && answer.position().hasEntries()) {
+      if (answer.position().hasEntries()) {
         generations.put(answer.sender(), answer.generation());
       }
     }

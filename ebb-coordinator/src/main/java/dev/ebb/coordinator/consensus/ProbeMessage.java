@@ -1,7 +1,5 @@
 package dev.ebb.coordinator.consensus;
 
-import dev.ebb.api.compat.Revision;
-import dev.ebb.api.compat.Since;
 import dev.ebb.cluster.Address;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.io.Protocol;
@@ -24,7 +22,7 @@ sealed interface ProbeMessage {
    * @param members the members as of {@code position}
    * @param isVoter whether the sender has finished its own probe
    * @param isLeader whether the sender leads in the term of {@code position}
-   * @param generation that of the sender's log, or null below feature level 5
+   * @param generation that of the sender's log
    */
   record Answer(
       NodeId sender,
@@ -34,6 +32,6 @@ sealed interface ProbeMessage {
       Map<NodeId, Long> tokens,
       boolean isVoter,
       boolean isLeader,
-      @Since(Revision.V5) @Nullable Long generation)
+      long generation)
       implements ProbeMessage {}
 }

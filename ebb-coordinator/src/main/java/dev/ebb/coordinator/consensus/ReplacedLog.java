@@ -20,7 +20,7 @@ record ReplacedLog(@Nullable String clusterId, long generation, boolean isVoter,
     boolean hasCluster = generation != GenerationFile.NO_CLUSTER;
     List<Answer> later =
         answers.stream()
-            .filter(answer -> answer.generation() != null && answer.generation() > generation)
+            .filter(answer -> answer.generation() > generation)
             .filter(
                 answer ->
                     !hasCluster || (clusterId != null && clusterId.equals(answer.clusterId())))

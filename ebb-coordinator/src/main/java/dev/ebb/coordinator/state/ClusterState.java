@@ -5,7 +5,6 @@ import static dev.ebb.coordinator.state.Outcomes.reject;
 
 import dev.ebb.api.compat.FeatureLevel;
 import dev.ebb.api.compat.Revision;
-import dev.ebb.api.compat.Since;
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.Outcome;
@@ -84,13 +83,13 @@ public final class ClusterState {
       @Nullable Integer fixedWorkerCount,
       RecordUsage usage,
       RateHistory rateHistory,
-      @Since(Revision.V2) Command.RecordCosts costs,
-      @Since(Revision.V3) RetentionClock retentionClock,
-      @Since(Revision.V3) Renumbering renumbering,
-      @Since(Revision.V4) @Nullable RecoveryProgress recovery,
-      @Since(Revision.V4) List<RecoveryStep.AddSnapshotPart> snapshotParts,
-      @Since(Revision.V4) int featureLevel,
-      @Since(Revision.V4) List<Incarnation> deletedLogWriters) {}
+      Command.RecordCosts costs,
+      RetentionClock retentionClock,
+      Renumbering renumbering,
+      @Nullable RecoveryProgress recovery,
+      List<RecoveryStep.AddSnapshotPart> snapshotParts,
+      int featureLevel,
+      List<Incarnation> deletedLogWriters) {}
 
   /** Creates the state of a new cluster. */
   public ClusterState() {

@@ -3,8 +3,6 @@ package dev.ebb.coordinator.state;
 import static dev.ebb.coordinator.state.Outcomes.ACCEPTED;
 import static dev.ebb.coordinator.state.Outcomes.reject;
 
-import dev.ebb.api.compat.Revision;
-import dev.ebb.api.compat.Since;
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.Outcome;
@@ -41,7 +39,7 @@ public final class Membership {
       List<NodeId> allocatedNodes,
       List<NodeId> releasedNodes,
       List<NodeId> cordonedNodes,
-      @Since(Revision.V5) List<NodeId> uploadedNodes) {
+      List<NodeId> uploadedNodes) {
     static final Snapshot EMPTY =
         new Snapshot(List.of(), List.of(), List.of(), List.of(), List.of());
   }

@@ -1,7 +1,5 @@
 package dev.ebb.coordinator.state;
 
-import dev.ebb.api.compat.Revision;
-import dev.ebb.api.compat.Since;
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.metadata.NodeDescriptor;
@@ -17,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param firstVersion that at which the recovered history starts, above all lost ones
  * @param nodes those that may have log segments
  * @param writers those whose logs date from before the recovery
- * @param origin null below feature level 5
+ * @param origin null only in a recovery that has finished before a migration
  */
 public record RecoveryProgress(
     Stage stage,
@@ -28,7 +26,7 @@ public record RecoveryProgress(
     List<Incarnation> writers,
     List<RecoveryStep.RecordLogEnd> logEnds,
     List<Loss> losses,
-    @Since(Revision.V5) @Nullable Origin origin) {
+    @Nullable Origin origin) {
 
   /** Until the last stage, no task is assigned and nothing is deleted. */
   public enum Stage {

@@ -1,7 +1,5 @@
 package dev.ebb.gateway.rpc;
 
-import dev.ebb.api.compat.Revision;
-import dev.ebb.api.compat.Since;
 import dev.ebb.cluster.Address;
 import dev.ebb.cluster.catalog.CatalogChange;
 import dev.ebb.cluster.catalog.TopicSettings;
@@ -36,10 +34,7 @@ public record RpcMessage(long requestId, Body body) {
    * @param forwarder null unless the producer will send its next batches the same way
    */
   public record Produce(
-      String topic,
-      int partition,
-      ProducerBatch batch,
-      @Since(Revision.V5) @Nullable Forwarder forwarder)
+      String topic, int partition, ProducerBatch batch, @Nullable Forwarder forwarder)
       implements Body {
     public Produce(String topic, int partition, ProducerBatch batch) {
       this(topic, partition, batch, /* forwarder= */ null);

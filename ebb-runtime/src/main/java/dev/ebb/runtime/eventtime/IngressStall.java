@@ -36,7 +36,7 @@ public record IngressStall(
 
   /**
    * As a refused producer, it stands for all active ones, which may wait for their request timeouts
-   * at a former address of the task's new owner. It occurs from feature level 5 on.
+   * at a former address of the task's new owner.
    */
   public static final long MISDIRECTED_PRODUCERS_ID = Long.MIN_VALUE + 2;
 

@@ -51,9 +51,7 @@ public record EventTimeCodec<V>(int version, Codec<V> content, Function<Bytes, V
     return new Codec<>() {
       @Override
       public void encode(N value, Encoder encoder) {
-        codecs
-            .get(FeatureLevel.SUPPORTED.indexOf(FeatureLevel.getWritten()))
-            .encode(value, encoder);
+        codecs.get(FeatureLevel.SUPPORTED.indexOf(FeatureLevel.getActive())).encode(value, encoder);
       }
 
       @Override

@@ -3,8 +3,6 @@ package dev.ebb.worker.format;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Decoder;
-import dev.ebb.api.compat.Revision;
-import dev.ebb.api.compat.Since;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.control.RowRequest;
 import dev.ebb.cluster.io.VersionedCodec;
@@ -34,8 +32,7 @@ public sealed interface Input {
    *
    * @param isForwarded whether the task polls a forwarder for the producer's stalls
    */
-  record Produced(ProducerBatch batch, long originTimeMs, @Since(Revision.V5) boolean isForwarded)
-      implements Input {
+  record Produced(ProducerBatch batch, long originTimeMs, boolean isForwarded) implements Input {
     public Produced(ProducerBatch batch, long originTimeMs) {
       this(batch, originTimeMs, /* isForwarded= */ false);
     }

@@ -1,7 +1,5 @@
 package dev.ebb.worker.format;
 
-import dev.ebb.api.compat.Revision;
-import dev.ebb.api.compat.Since;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.metadata.SchemaHistory;
 import dev.ebb.runtime.operator.CombineBuffer;
@@ -28,7 +26,7 @@ public record TaskSnapshot(
     List<String> tableNames,
     Map<String, SchemaHistory> stateSchemas,
     List<CombineBuffer> combineBuffers,
-    @Since(Revision.V4) @Nullable SpillRange spill) {
+    @Nullable SpillRange spill) {
   /** A task that has had no input. */
   public static final TaskSnapshot EMPTY =
       new TaskSnapshot(
@@ -139,7 +137,7 @@ public record TaskSnapshot(
       List<ProducerPosition> positions,
       long maxEvictedId,
       long evictedTimestampMs,
-      @Since(Revision.V4) @Nullable TrimProgress trim) {
+      @Nullable TrimProgress trim) {
     public static final ProducerSnapshot EMPTY =
         new ProducerSnapshot(List.of(), ProducerBatch.NO_PRODUCER_ID, Long.MIN_VALUE, null);
 

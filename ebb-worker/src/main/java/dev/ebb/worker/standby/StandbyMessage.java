@@ -96,10 +96,7 @@ sealed interface StandbyMessage {
   /** Ends the stream and the standby. Either side may send it. */
   record Close(long stream, String reason) implements StandbyMessage {}
 
-  /**
-   * Spares a promoted task the object store. It serves all streams, and exists from feature level 5
-   * on.
-   */
+  /** Spares a promoted task the object store. It serves all streams. */
   record ExternalValue(KnownValue value) implements StandbyMessage {
     @Override
     public long stream() {

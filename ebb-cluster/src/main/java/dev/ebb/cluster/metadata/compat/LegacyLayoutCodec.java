@@ -6,6 +6,7 @@ import dev.ebb.api.codec.Encoder;
 import dev.ebb.api.codec.RevisionCodec;
 import dev.ebb.api.compat.Revision;
 import dev.ebb.cluster.metadata.ClassHistory;
+import dev.ebb.cluster.metadata.Deployment;
 import dev.ebb.cluster.metadata.Layout;
 import dev.ebb.cluster.metadata.Layout.StageDescriptor;
 import dev.ebb.cluster.metadata.Layout.StateDescriptor;
@@ -19,7 +20,7 @@ import java.util.TreeMap;
  * Reads a layout of the first three releases. They stored a stage's history as removed states of
  * that stage, and the {@link ClassHistory} as those of the first stage, which is an input topic.
  */
-final class LegacyLayoutCodec implements Codec<Layout> {
+public final class LegacyLayoutCodec implements Codec<Layout> {
   private static final Codec<Layout> STORED_FORM = new RevisionCodec<>(Layout.class, Revision.V3);
 
   private static final String CATALOG_PREFIX = "catalog-1/";
@@ -28,6 +29,14 @@ final class LegacyLayoutCodec implements Codec<Layout> {
   private static final String COPY_PREFIX = "copy in chain ";
   private static final String KEYS_PREFIX = "earlier keys of ";
   private static final String UNATTRIBUTED_PREFIX = "unattributed ";
+
+  private LegacyLayoutCodec() {}
+
+  /** Returns a codec that reads the deployments of the first three releases. */
+  public static Codec<Deployment> createDeploymentCodec() {
+    return new RevisionCodec<>(
+        Deployment.class, Revision.V3, Map.of(Layout.class, new LegacyLayoutCodec()));
+  }
 
   @Override
   public void encode(Layout layout, Encoder encoder) {
