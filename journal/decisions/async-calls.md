@@ -27,7 +27,10 @@ Only the chosen options were built.
 | Each record is encoded and converted as a dead letter, with its schema | 148 and 216 µs |
 | A constant header per input, with the id and the key beside it | 21 µs |
 
-The rest was not profiled. Each call goes to another thread, since the function may block.
+A later profile showed that 60% of the rest was a thread switch for each call, which must leave the event loop since the function may block.
+`CallThreads` now has one thread run the queued calls in turn, and adds threads only while calls block. That gave 17.9 and then 5.8 µs, in one run each.
+
+Virtual threads were rejected. A worker on one CPU has one carrier, which a function that computes, or blocks in native code, would keep from all other calls.
 
 ## Wrong guesses and failures
 
