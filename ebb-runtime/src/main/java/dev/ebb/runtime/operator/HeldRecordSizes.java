@@ -57,6 +57,10 @@ final class HeldRecordSizes {
   }
 
   private long findSize(Object record, int edgeId) {
+    int flatSize = FlatSizes.getSize(record.getClass());
+    if (flatSize != FlatSizes.NOT_FLAT) {
+      return flatSize;
+    }
     Long known = previousSizes == null ? null : previousSizes.get(record);
     long byteCount = known != null ? known : measureRecord(record, edgeId);
     if (byteCount > MAX_UNCACHED_BYTES) {

@@ -36,6 +36,7 @@ sealed class KeyedOperator extends Operator
 
   private final KeyedProcessFunction<Object, Object, Object> function;
   private final boolean hasHints;
+  private final boolean usesEventTime;
   private final TaskStore store;
   private final BatchKeys keys;
   private final StageState state;
@@ -63,6 +64,7 @@ sealed class KeyedOperator extends Operator
     super(chain, stage);
     function = process.function();
     hasHints = overridesPrefetchState(function);
+    usesEventTime = stage.usesEventTime();
 
     store = chain.state.getStore();
     keys = chain.getKeys();
@@ -213,7 +215,7 @@ sealed class KeyedOperator extends Operator
   @Override
   long getWakeupTimeMs() {
     return Math.min(
-        stage.usesEventTime() ? Long.MAX_VALUE : timers.getEarliestDueTimeMs(),
+        usesEventTime ? Long.MAX_VALUE : timers.getEarliestDueTimeMs(),
         processingTimeTimers == null
             ? Long.MAX_VALUE
             : processingTimeTimers.getEarliestDueTimeMs());
@@ -224,7 +226,7 @@ sealed class KeyedOperator extends Operator
     if (isFiringTimers()) {
       return fireTimers(firingTimers, shouldYield);
     }
-    return (!stage.usesEventTime() && releaseDeferredTimers())
+    return (!usesEventTime && releaseDeferredTimers())
         || (processingTimeTimers != null
             && releaseDeferredTimers(processingTimeTimers, chain.timeMs));
   }
@@ -318,7 +320,7 @@ sealed class KeyedOperator extends Operator
       timers.addDeferred(timeMs, getReachedTimeMs());
     } else {
       timers.add(timeMs);
-      if (timeMs <= chain.timeMs && !stage.usesEventTime() && !chain.isSpeculative) {
+      if (timeMs <= chain.timeMs && !usesEventTime && !chain.isSpeculative) {
         timerPositions.addImmediateTimer(getKey(), timeMs, getCallPosition());
       }
     }
