@@ -49,3 +49,4 @@ A pair in turn gave 202,578 and 131,258, with the generator slower by as much: r
 - **TLB misses.** A pointer chase through the cache's pages lost at most 30 ns a step to them.
 - **Batches that outgrow the CPU's cache.** Batches of 50 instead of 250 records gained nothing. An event allocates 1,360 bytes, and those misses are spread over all code.
 - **A few large methods keep the compiler busy.** C2 compiled 1,698 methods, and none took over 3% of its time.
+- **The JVM's prefetches for allocation.** On an Intel Ice Lake VM, `prefetchnta` instead of `prefetchw`, or twice the distance, changed the time by 0 to 2%. AMD's Zen has `prefetchnta` as its default, and was not tried.
