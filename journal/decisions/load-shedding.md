@@ -30,3 +30,57 @@ These have a path that is 15 ms longer:
 
 With shedding and groups, that compiler made 68% of the windows late at 0.75, and 5% if it got only a tenth of a contended core. So the order is: the compiler, shedding with cheap moves, and then a shorter path.
 With three workers and tasks of 0.025, shedding at the first report made more windows late than none, 21% against 9%. A small task therefore moves only after a longer overload.
+
+## What the VMs showed
+
+A temporary patch logged each tick, request, round and commit, and the threads' times. Twelve one-core VMs ran 1,400,000 positions/s with 59 GB, before any of these changes.
+
+| Mean wait, ms | Producer | Flush | Queue | Commit | Handoff | Flush | Queue | Commit |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Traces up to 230 ms | 60 | 9 | 21 | 9 | 5 | 12 | 8 | 7 |
+| From 300 ms | 194 | 14 | 107 | 13 | 33 | 21 | 95 | 13 |
+
+- **The producer's wait is half an interval, plus the worker's backlog.** With two requests in flight, a backlog beyond an interval waits in the producer. It is not paid twice, since the worker then never idles.
+  A request followed its prompt after 12 ms in the median, and 33 at p99. A batch's last record was 8 ms old at its arrival.
+- **The generators add little.** They lagged by up to 26 ms at p99, in collections of about 15 ms, once a second. Their clocks differed by 40 ms, which the rendezvous corrects.
+- **Nearly every backlog of a source worker began with its checkpoint round,** which took about 300 ms of CPU time within a second or so. The host then also stole more.
+- **The others were stalls of the host** of about 200 ms, on the one worker with the alerting chain.
+
+| ms per half second on a source worker | Loop | Outside the JVM | Stolen | C2 | Low priority | Collections |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1,765 ordinary ones | 186 | 83 | 7 | 8 | 5 | 4 |
+| 49 in which a backlog began, with 12% more records | 250 | 96 | 50 | 25 | 18 | 18 |
+
+## Changes
+
+| Change | Reason, and its own gain where one was measured |
+| --- | --- |
+| `LoadShedder` | The model above |
+| Newly read entries follow each delta (`NewlyHotEntries`) | On one machine, a shed took 0.3 to 5.7 s before, nearly all of it for those entries and the working set. It now takes 50 to 230 ms, and rarely 0.8 s. That may be why the earlier attempt failed. The owner sends about 2 kB per leg change, which the holder no longer reads from the store. |
+| No early checkpoint round and no listing after a move between lasting workers | Each shed would have cost its target a round. Not measured. |
+| Captures spread over up to 6 s (`CapturePacer`) | The finding above |
+| A warm JVM's C2 at nice 12 (`CompilerShare`) | The model above |
+| Later chains first, with a commit of their own; late records wait less | The second queue and flush above. Not measured alone. |
+| At most two rounds of slices per interval while saturated | A saturated worker with all chains made seven commits per interval on one machine, and its source tasks starved. |
+| A migration's transfers take idle time | In a day's ramp, each new worker that already served took one task per 4 s: 20 MB at the floor of 5 MB/s, since its compiler kept its load above 0.7. |
+| Further copies of runs at 0.5 MB/s above a load of 0.5 | They filled every worker to 0.7, and never ended in a compressed day. |
+| An interval of 120 ms | See below. |
+
+## The interval
+
+The first model had a fixed cost of 0.13 per worker at 100 ms. The VMs have 0.2, and the producers' batches add about a core per cluster. With that, late windows at a load of 0.75, measured at 100 ms:
+
+| Workers; fixed cost; shedding | 100 ms | 110 | 120 | 135 | 150 |
+| --- | --- | --- | --- | --- | --- |
+| 3; 0.54; no | 19% | 13% | 9% | 8% | 34% |
+| 6; 0.34; yes | 12% | 8% | 7% | 11% | |
+| 10; 0.17; yes | 4.5% | 5.7% | 6.3% | | |
+
+## Wrong guesses, and what was not built
+
+- **That C2 can have a low priority from the start.** With it, a cold cluster's first backlog lasted 50 s in one run. A run with a profiler is weak evidence, but the priority now falls only once the compiler has been quiet.
+- **That a source which throttles its producers is in a bulk load,** and should not shed. A worker then seems to have stayed saturated for 5 s beside two with room. The target's throttling tells that now.
+- **That the age of the oldest input at a tick shows an overload.** A later chain's wave arrives in the middle of the interval, so it does not. The time without a break does.
+- **Producers in several groups,** so that a wave is no single burst. With a commit of 5 ms, two commits per interval made 11% of the windows late instead of 4.5%. Four groups with one commit gave 2%,
+  but the model does not know that packets in separate bursts cost more. It needs a trial on VMs.
+- **Delaying one task** to keep the others on time. Its acknowledgements would hold up the whole connection.

@@ -48,3 +48,5 @@ Eight workers ran 680,000/s at a noise gain of 2, 0.66 to 0.71 busy, on a 32-cor
 
 The host held back the first run without it, by 27 s of CPU waits against at most 3 s. Most late windows have a p99 of 300 to 500 ms, from noise that passes before a move could end.
 The [failovers](failover-with-standbys.md#at-full-size) of the second cluster were no shorter with it. A lasting slowdown is now left to the planner.
+
+[Load shedding](load-shedding.md) has since replaced it, with standbys that need no further entries before a move.

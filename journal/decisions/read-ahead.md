@@ -92,3 +92,23 @@ The goal was five times as fast, and 2.3 was reached, with a fifth of the reques
 
 With the default cache and 4.5 GB of state, a worker's resident memory peaked at 2.1 to 2.6 GB during the bulk load, and over 1 GB stayed available.
 Indexes and filters take about 10 bytes of heap per leg, which would be 150 MB for 30 GB. That size was not measured.
+
+## Larger windows do not help the day
+
+The peak made 2,000 requests a second of 11 kB. **Wrong guess:** that windows of 56 KiB would save three quarters of them. A truck passes only 6.4 legs in the compressed day, and a move discards what was read ahead.
+So most requests are a truck's first after a move. A model of the day's trucks, at 300 µs a request and 15 ns a byte:
+
+| Million requests; core-seconds | No moves | A task stays 600 s | 300 s | 120 s |
+| --- | --- | --- | --- | --- |
+| No read-ahead | 2.5; 917 | 2.5; 917 | 2.5; 917 | 2.5; 917 |
+| A first window of 3, as now | 0.8; 513 | 1.1; 555 | 1.3; 607 | 1.8; 807 |
+| Of 7 | 0.4; 250 | 0.9; 495 | 1.2; 668 | 1.7; 1,009 |
+| Of 27 | 0.4; 479 | 0.8; 1,007 | 1.2; 1,373 | 1.7; 2,082 |
+
+A real day has 60 times the legs per stay, so its windows reach 15, and its runs become local. Its requests cannot be extrapolated from this one.
+
+## Read-ahead that the cache cannot keep
+
+At night on three VMs, a worker made 100 requests a second, one per leg change, and 500 to 800 for most of a minute at a time. A leg then lasts 20 minutes, and the successors of all trucks exceed the cache.
+By the code, each sweep clears the access counts, so the next position looks like a leg's first read, and loads the evicted successors again, which causes the next sweep.
+A successor is now loaded only if the predecessor was used lately, and `ReadAheadScore` stops the windows while a sample of them is evicted unused.
