@@ -26,7 +26,8 @@ import org.slf4j.LoggerFactory;
 final class LoadShedder {
   private static final Logger LOG = LoggerFactory.getLogger(LoadShedder.class);
 
-  private static final double MAX_TARGET_LOAD = 0.9;
+  /** Beyond this, a host may throttle a VM, and the task would only overload its target. */
+  private static final double MAX_TARGET_LOAD = 0.75;
 
   /**
    * The CPU time that a move takes from its source. An overload is expected to last as long again

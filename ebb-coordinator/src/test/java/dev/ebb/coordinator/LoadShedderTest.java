@@ -46,7 +46,7 @@ class LoadShedderTest {
   @Test
   void movesNothingToWorkersWithoutRoom() {
     SchedulingCluster cluster = createCluster(0.08);
-    cluster.workerLoad = 0.85;
+    cluster.workerLoad = 0.7;
     cluster.runSeconds(1);
 
     cluster.shedder.shedLoad(cluster.getWorker(0), SHORT_OVERLOAD);

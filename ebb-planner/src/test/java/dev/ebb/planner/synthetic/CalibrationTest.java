@@ -26,7 +26,7 @@ class CalibrationTest {
     cluster.isMigrationEnabled = false; // The real placement was even.
 
     // This limit gives the real flush interval of 55 ms.
-    cluster.policy = new ScalingPolicy(12, 12, Duration.ofMillis(193), Duration.ZERO);
+    cluster.policy = new ScalingPolicy(12, 12, Duration.ofMillis(156), Duration.ZERO);
     cluster.runAtRate(40, rate);
 
     assertThat(cluster.workers.values().stream().mapToDouble(SyntheticWorker::getLoad).sum())
