@@ -42,6 +42,9 @@ class NodeMigrationIT {
   private static final List<Integer> COORDINATOR_IDS = List.of(1, 2, 3);
   private static final int WORKER_ID = 4;
 
+  /** A coordinator that leaves before the upgrade, but stays in the nodes' configuration. */
+  private static final int REMOVED_ID = 5;
+
   private final Map<Integer, Process> nodes = new HashMap<>();
   private final Set<String> sinkLines = ConcurrentHashMap.newKeySet();
   private final List<String> expectedLines = new ArrayList<>();
@@ -99,7 +102,10 @@ class NodeMigrationIT {
     ebb.setLauncher("release/bin/ebb", "frozen-engine");
     COORDINATOR_IDS.forEach(this::restartNode);
     restartNode(WORKER_ID);
+    restartNode(REMOVED_ID);
     waitUntilReady(/* featureLevel= */ 5);
+    ebb.runEbb("coordinators", "remove", Integer.toString(REMOVED_ID), ebb.getUrlOption());
+    nodes.get(REMOVED_ID).destroyForcibly().onExit().join();
     Files.writeString(
         directory.resolve("sink.properties"),
         "url=http://127.0.0.1:%d/%s".formatted(sink.getAddress().getPort(), SECRET));
@@ -173,7 +179,7 @@ class NodeMigrationIT {
     Files.writeString(
         directory.resolve("ebb.yaml"),
         """
-        coordinators: {1: '127.0.0.1:%d', 2: '127.0.0.1:%d', 3: '127.0.0.1:%d'}
+        coordinators: {1: '127.0.0.1:%d', 2: '127.0.0.1:%d', 3: '127.0.0.1:%d', 5: '127.0.0.1:%d'}
         store: s3://bucket
         s3-endpoint: %s
         memory: 64m
@@ -185,6 +191,7 @@ class NodeMigrationIT {
         max-workers: 2
         """
             .formatted(
+                FreePorts.findRange(1),
                 FreePorts.findRange(1),
                 FreePorts.findRange(1),
                 FreePorts.findRange(1),
