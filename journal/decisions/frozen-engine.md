@@ -30,3 +30,7 @@ Map keys and blob names of the legacy form are converted at their first use, sin
 ## Cost
 
 The release archive grows by the engine's 77 MB jar. A node without the marker in its data directory reads four bytes of `metadata` at its start.
+
+On four cores that other builds shared, the migration of a test's archive took 13 to 14 s.
+In one run, a fleet cluster of 0.5.0 with three workers was killed at 5,000 records a second. The new release was ready 39 s later, and the generator, which had gone on sending, found all 506,779 positions and their outputs correct.
+Large states, Kubernetes and systemd were not tried, and S3 only as the tests' in-memory server.
