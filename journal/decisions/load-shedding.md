@@ -76,6 +76,14 @@ The first model had a fixed cost of 0.13 per worker at 100 ms. The VMs have 0.2,
 | 6; 0.34; yes | 12% | 8% | 7% | 11% | |
 | 10; 0.17; yes | 4.5% | 5.7% | 6.3% | | |
 
+## The first day on VMs
+
+It had the shedding, the compiler's share and the order of rounds, but none of the other changes. It was on time up to a mean load of 0.66, and late from 0.72, which is worse than the model.
+The model lacks a cliff: on every VM, the stolen time was 0.01 up to a load of 0.68, 0.05 at 0.78, and 0.10 to 0.25 at 0.87. A shed's target must therefore stay below 0.75, and no longer 0.9.
+The day had 341 sheds. A move to a standby took 154 ms in the median, and 1.5 s at p90.
+
+Its late windows named `cold_state`, although their traces had 1 to 24 ms of state reads and 140 to 290 ms of queue. A saturated loop completes reads late, so that stall no longer explains a saturated worker's queue.
+
 ## Wrong guesses, and what was not built
 
 - **That C2 can have a low priority from the start.** With it, a cold cluster's first backlog lasted 50 s in one run. A run with a profiler is weak evidence, but the priority now falls only once the compiler has been quiet.

@@ -53,9 +53,7 @@ class DiagnosisTest {
     startCluster(new WriteHeavyWorkload(), 128 << 10);
     client.setActiveKeyCount(0);
     simulation.runFor(MAX_CHECKPOINT_INTERVAL.multipliedBy(3)); // Uploads every run.
-    for (int round = 0; round < 8; round++) {
-      owner.getStateDisk().corruptFiles(16, simulation.getRandom());
-    }
+    owner.getStateDisk().corruptFiles(1_000, /* probability= */ 1, simulation.getRandom());
 
     simulation.getObjectStore().setAvailable(false);
     client.setActiveKeyCount(Event.KEY_COUNT);

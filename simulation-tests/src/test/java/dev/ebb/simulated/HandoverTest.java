@@ -209,7 +209,7 @@ class HandoverTest {
     waitForMessage(
         sent ->
             hasType(sent, "Uploaded") && sent.sourceHost().equals(source.getMachine().getHost()));
-    source.getMachine().getDisk("state").corruptFiles(1_000, simulation.getRandom());
+    source.getStateDisk().corruptFiles(1_000, /* probability= */ 1, simulation.getRandom());
     simulation.getObjectStore().setAvailable(false);
     cluster
         .getLoop()

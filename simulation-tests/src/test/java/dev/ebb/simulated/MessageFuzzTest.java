@@ -1,5 +1,6 @@
 package dev.ebb.simulated;
 
+import static dev.ebb.worker.WorkerEnvironment.MAX_CHECKPOINT_INTERVAL;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ebb.api.Message;
@@ -62,7 +63,7 @@ class MessageFuzzTest {
                 new UncheckedWorkload())
             .getCluster();
     // A migration reads state files from its source only after the first checkpoint.
-    simulation.runFor(Duration.ofSeconds(8));
+    simulation.runFor(MAX_CHECKPOINT_INTERVAL.plusSeconds(5));
     cluster.scale(4);
     simulation.runFor(Duration.ofSeconds(5));
     SimulatedNode crashed = cluster.listNodes(SimulatedNode::isWorker).getFirst();

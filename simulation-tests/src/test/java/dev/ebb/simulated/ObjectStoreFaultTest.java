@@ -32,7 +32,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A state that grows by about 1 MB a second, over an object store that is slow, down or damaged.
@@ -50,25 +49,13 @@ class ObjectStoreFaultTest {
 
   /** The size depends on the seed, since a batch is admitted whole. Its mean is about 44 MB. */
   @Test
-  @ExpectedToFail(
-      value = "A task admits a batch whole, whatever it writes",
-      withExceptions = AssertionError.class)
   void slowStoreLimitsTheGrowthOfTheState() {
-    LongSummaryStatistics stateBytes = measureStateBytes(/* seedCount= */ 4);
+    LongSummaryStatistics stateBytes = measureStateBytes(/* seedCount= */ 12);
 
     // The store has taken 24 MB, merges included, and the client has offered 120 MB.
     assertThat(stateBytes.getMin()).isGreaterThanOrEqualTo(12_000_000);
     assertThat(stateBytes.getAverage()).isLessThanOrEqualTo(50_000_000);
     assertThat(stateBytes.getMax()).isLessThanOrEqualTo(60_000_000);
-  }
-
-  /** The seeds' standard deviation is 6 MB, so that of this mean is under 2 MB. */
-  @Test
-  void slowStoreLimitsTheMeanGrowthOfTheState() {
-    LongSummaryStatistics stateBytes = measureStateBytes(/* seedCount= */ 12);
-
-    assertThat(stateBytes.getMin()).isGreaterThanOrEqualTo(12_000_000);
-    assertThat(stateBytes.getAverage()).isLessThanOrEqualTo(50_000_000);
   }
 
   private LongSummaryStatistics measureStateBytes(int seedCount) {

@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ebb.api.KeyType;
+import dev.ebb.api.Message;
 import dev.ebb.api.Pipeline;
+import dev.ebb.api.Stream;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.cluster.Incarnation;
 import dev.ebb.cluster.NodeId;
@@ -179,8 +181,10 @@ class WaitingTaskTest {
 
   private Pipeline definePipeline() {
     var pipeline = new Pipeline();
-    pipeline
-        .readFrom("numbers")
+    // With two readers of the topic, the log holds its batches, and a replay calls the filter.
+    Stream<Message> input = pipeline.readFrom("numbers");
+    input.filter("discard", _ -> false).sinkTo("discarded", message -> message);
+    input
         .map("parse", NumberClient::toNumber, Codecs.LONG)
         .filter("impure", number -> impureFilter.test(number))
         .keyBy(number -> number, KeyType.LONG)

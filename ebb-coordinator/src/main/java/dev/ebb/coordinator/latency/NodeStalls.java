@@ -106,6 +106,10 @@ final class NodeStalls {
         (stall, durationsMs) ->
             effectsMs.put(stall.getLabel(), estimateEffectMs(stall, kind, durationsMs)));
     effectsMs.put(describeStage(), computeExcessMs(busiestStageMs));
+    if (explainsWait(saturatedMs, waitMs)) {
+      // A saturated loop also completes reads late, so their duration is an effect of the overload.
+      effectsMs.remove(Stall.COLD_STATE.getLabel());
+    }
     return effectsMs.entrySet().stream()
         .filter(effect -> explainsWait(effect.getValue(), waitMs))
         .max(Map.Entry.comparingByValue())

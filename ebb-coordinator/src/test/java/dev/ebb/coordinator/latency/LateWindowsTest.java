@@ -148,6 +148,25 @@ class LateWindowsTest {
   }
 
   @Test
+  void namesColdStateForTheQueueOfAWorkerWithIdleTime() {
+    reportTrace(50, new Span(WaitKind.QUEUE, FAULTY, FAULTY, 400));
+    reportStalls(Map.of(Stall.COLD_STATE, 0L));
+    reportStalls(Map.of(Stall.COLD_STATE, 300L));
+
+    assertThat(endWindow()).contains("queue on node-3, cause cold_state;");
+  }
+
+  @Test
+  void namesTheOverloadThatDelaysAWorkersStateReads() {
+    reportTrace(50, new Span(WaitKind.QUEUE, FAULTY, FAULTY, 400));
+    reportStalls(Map.of(Stall.COLD_STATE, 0L));
+    reportStalls(Map.of(Stall.COLD_STATE, 300L));
+    addReport(FAULTY, TraceReport.EMPTY, Duration.ofSeconds(1).toNanos());
+
+    assertThat(endWindow()).contains("queue on node-3, cause overload;");
+  }
+
+  @Test
   void namesAnOverloadThatBeginsAfterAFailoverHasEnded() {
     windows.addFailure(FAULTY);
     addDelays(1, 2, 2000);
