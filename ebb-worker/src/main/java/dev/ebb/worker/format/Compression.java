@@ -16,7 +16,7 @@ import java.util.function.UnaryOperator;
  */
 public final class Compression {
   /** A larger buffer is not kept for reuse. */
-  static final int MAX_RETAINED_BYTES = 1 << 20;
+  private static final int MAX_RETAINED_BYTES = 1 << 20;
 
   private static final byte MARKER = -1;
   private static final int MIN_CONTENT_BYTES = 1024;

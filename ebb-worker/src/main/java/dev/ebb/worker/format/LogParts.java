@@ -28,6 +28,9 @@ public final class LogParts {
   /** Such a record gets its own part, which spares the recoveries of the other tasks its bytes. */
   private static final int LARGE_RECORD_BYTES = 8 << 10;
 
+  /** A larger buffer is released after the commit. Usual records have tens of kilobytes. */
+  private static final int MAX_RETAINED_BYTES = 256 << 10;
+
   private static final VersionedCodec<LogRecord> FORMAT =
       new VersionedCodec<>("a log part", 7, LogParts::createCodec, Map.of());
 
@@ -104,7 +107,7 @@ public final class LogParts {
   }
 
   private static Encoder replaceIfLarge(Encoder buffer) {
-    return buffer.getArray().length > Compression.MAX_RETAINED_BYTES ? new Encoder() : buffer;
+    return buffer.getArray().length > MAX_RETAINED_BYTES ? new Encoder() : buffer;
   }
 
   private Bytes encodeRecord(LogRecord record) {
