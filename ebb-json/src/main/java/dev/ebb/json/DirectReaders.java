@@ -210,7 +210,7 @@ final class DirectReaders {
         Arrays.stream(type.getInterfaces()).flatMap(DirectReaders::listAnnotations));
   }
 
-  private static List<@Nullable Object> readList(ValueReader elementReader, JsonScanner scanner) {
+  static List<@Nullable Object> readList(ValueReader elementReader, JsonScanner scanner) {
     var elements = new ArrayList<@Nullable Object>();
     scanner.require(scanner.tryConsume('['));
     if (!scanner.tryConsume(']')) {

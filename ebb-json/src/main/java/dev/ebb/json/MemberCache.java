@@ -1,5 +1,6 @@
 package dev.ebb.json;
 
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,8 +16,15 @@ final class MemberCache {
 
   private final @Nullable Entry[] entries = new Entry[MAX_MEMBER_COUNT * ENTRIES_PER_MEMBER];
 
-  /** Consumes the bytes up to the member's value if they are cached, and else returns null. */
-  @Nullable Field tryConsume(JsonScanner scanner, int memberIndex) {
+  /**
+   * Consumes the bytes up to the member's value, and returns the one of {@code fields} they name.
+   */
+  Field readName(JsonScanner scanner, int memberIndex, Map<String, Field> fields) {
+    Field cached = tryConsume(scanner, memberIndex);
+    return cached != null ? cached : readUncached(scanner, memberIndex, fields);
+  }
+
+  private @Nullable Field tryConsume(JsonScanner scanner, int memberIndex) {
     int firstSlot = getFirstSlot(memberIndex);
     Entry entry = entries[firstSlot];
     if (entry == null || !entry.prefix.isNext(scanner)) {
@@ -26,12 +34,17 @@ final class MemberCache {
     return entry.field;
   }
 
-  /** Caches the bytes from {@code start} to the scanner's position. */
-  void addEntry(JsonScanner scanner, int memberIndex, int start, Field field) {
-    insertFirst(
-        new Entry(Literal.ofRange(scanner, start, scanner.getPosition()), field),
-        getFirstSlot(memberIndex),
-        ENTRIES_PER_MEMBER - 1);
+  private Field readUncached(JsonScanner scanner, int memberIndex, Map<String, Field> fields) {
+    int start = scanner.getPosition();
+    scanner.require(scanner.tryConsume(memberIndex == 0 ? '{' : ','));
+    Field field = fields.getOrDefault(scanner.readName(), Field.UNKNOWN);
+    if (!scanner.hasFailed()) {
+      insertFirst(
+          new Entry(Literal.ofRange(scanner, start, scanner.getPosition()), field),
+          getFirstSlot(memberIndex),
+          ENTRIES_PER_MEMBER - 1);
+    }
+    return field;
   }
 
   private @Nullable Field tryConsumeOlder(JsonScanner scanner, int firstSlot) {

@@ -35,8 +35,7 @@ record RecordReader(
       if (index > 0 && scanner.tryConsume('}')) {
         return createRecord(values, scanner);
       }
-      Field field = members.tryConsume(scanner, index);
-      values.readValue(field != null ? field : readName(scanner, index), scanner);
+      values.readValue(members.readName(scanner, index, fields), scanner);
     }
     return null;
   }
@@ -68,16 +67,6 @@ record RecordReader(
     int end = Math.min(scanner.getPosition(), start + MAX_LITERAL_BYTES);
     scanner.require(end == scanner.getPosition());
     return Literal.ofRange(scanner, start, end);
-  }
-
-  private Field readName(JsonScanner scanner, int memberIndex) {
-    int start = scanner.getPosition();
-    scanner.require(scanner.tryConsume(memberIndex == 0 ? '{' : ','));
-    Field field = fields.getOrDefault(scanner.readName(), Field.UNKNOWN);
-    if (!scanner.hasFailed()) {
-      members.addEntry(scanner, memberIndex, start, field);
-    }
-    return field;
   }
 
   private @Nullable Object createRecord(FieldValues values, JsonScanner scanner) {

@@ -26,7 +26,7 @@ public final class SqlPipeline implements PipelineDefinition {
   public static void addStages(Pipeline pipeline, Plan plan) {
     // A dead letter would drop half of a change, and its key would then stay wrong.
     pipeline.stopOnException();
-    var inputs = new InputStreams(pipeline);
+    var inputs = new InputStreams(pipeline, plan);
     plan.inserts().forEach(insert -> new InsertBuilder(pipeline, insert, inputs).addStages());
   }
 }

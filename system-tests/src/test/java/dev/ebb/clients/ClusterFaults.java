@@ -10,16 +10,24 @@ import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.Callable;
 import tools.jackson.databind.JsonNode;
 
 /**
- * What connectors must work through, for a local cluster of two workers whose pipeline is named
- * "counting".
+ * What connectors must work through, for a local cluster of two workers.
+ *
+ * @param nextVersion returns the options of a deploy
  */
-record ClusterFaults(EbbProcesses ebb, Class<? extends PipelineDefinition> pipeline) {
+record ClusterFaults(EbbProcesses ebb, Callable<List<String>> nextVersion) {
+  /** Deploys {@code pipeline}, which must be named "counting". */
+  ClusterFaults(EbbProcesses ebb, Class<? extends PipelineDefinition> pipeline) {
+    this(ebb, () -> List.of("--pipeline=counting", "--jar=" + writeNextJar(ebb, pipeline)));
+  }
+
   /** {@code progressCheck} must wait until the connectors have caught up. */
   void runAll(Runnable progressCheck) throws Exception {
     scaleWorkers(3);
@@ -39,8 +47,9 @@ record ClusterFaults(EbbProcesses ebb, Class<? extends PipelineDefinition> pipel
     }
     progressCheck.run();
 
-    ebb.runEbb("deploy", "--pipeline=counting", "--jar=" + writeNextJar(), ebb.getUrlOption());
-
+    var deploy = new ArrayList<>(List.of("deploy", ebb.getUrlOption()));
+    deploy.addAll(nextVersion.call());
+    ebb.runEbb(deploy.toArray(String[]::new));
     progressCheck.run();
 
     scaleWorkers(2);
@@ -83,7 +92,8 @@ record ClusterFaults(EbbProcesses ebb, Class<? extends PipelineDefinition> pipel
   }
 
   /** A deploy needs a jar with another hash. */
-  private Path writeNextJar() throws IOException {
+  private static Path writeNextJar(EbbProcesses ebb, Class<? extends PipelineDefinition> pipeline)
+      throws IOException {
     Path jar = ebb.writePipelineJar(pipeline);
     try (FileSystem content = FileSystems.newFileSystem(jar)) {
       Files.writeString(content.getPath("version"), "2");

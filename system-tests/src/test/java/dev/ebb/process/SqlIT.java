@@ -3,6 +3,7 @@ package dev.ebb.process;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.ebb.benchmarks.cluster.FreePorts;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -65,15 +66,18 @@ class SqlIT {
     writeScript(SCRIPT);
     ebb.replaceCluster(0, "--sql=job.sql");
 
+    sendValue("bids", "{'auction':-9,'price':1}"); // The edit gives it another key.
     String filtered =
         SCRIPT
-            .replace("FROM bids", "FROM bids WHERE price < 100")
+            .replace(
+                "FROM bids",
+                "FROM (SELECT ABS(auction) AS auction, price FROM bids) WHERE price < 100")
             .replace("(auction BIGINT,", "(note STRING, auction BIGINT,")
             .replace("best", "highest");
     assertThat(deployScript(filtered + COUNTS, 0))
         .contains("'sales' keeps its state", "'counts' is new", "all tasks run version 2");
     sendValue("bids", "{'auction':1,'price':500}");
-    sendValue("bids", "{'auction':1,'price':20}");
+    sendValue("bids", "{'auction':-1,'price':20}");
     awaitValue("sales", "{'seller':'ann','total':25.01}");
     sendValue("auctions", "{'op':'u','before':{'id':2},'after':{'id':2,'seller':'bob'}}");
     awaitValue("counts", "{'seller':'bob','n':1}");
@@ -87,6 +91,48 @@ class SqlIT {
     sendValue("bids", "{'auction':3,'price':1}");
     awaitValue("sales", "{'seller':'bob','total':6.01}");
     awaitValue("counts", "{'seller':'bob','n':1}");
+  }
+
+  @Test
+  void compilesInANodeThatThenKeepsNothingOfCalcite() throws Exception {
+    writeScript(SCRIPT);
+    int port = FreePorts.findRange(2);
+    ebb.setPorts(port, 0);
+    for (int id = 1; id <= 2; id++) {
+      ebb.startEbb(
+          List.of(
+              "node",
+              "--id=" + id,
+              "--roles=" + (id == 1 ? "coordinator" : "worker"),
+              "--port=" + (id == 1 ? port : 0),
+              "--internal-port=" + (id == 1 ? port + 1 : 0),
+              "--http-port=0",
+              "--coordinators=1=127.0.0.1:" + (port + 1),
+              "--data=node-" + id,
+              "--store=store",
+              "--sql=job.sql",
+              "--max-workers=1",
+              "--cores=1",
+              "--memory=64m"));
+    }
+    sendValue("auctions", "{'op':'c','after':{'id':1,'seller':'ann'}}");
+    sendValue("bids", "{'auction':1,'price':10}");
+    awaitValue("sales", "{'seller':'ann','total':10.00}");
+
+    long pid =
+        ProcessHandle.current()
+            .children()
+            .filter(child -> child.info().commandLine().orElse("").contains("--port=" + port))
+            .findAny()
+            .orElseThrow()
+            .pid();
+    String jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd").toString();
+    // It first collects the garbage.
+    Process histogram = new ProcessBuilder(jcmd, Long.toString(pid), "GC.class_histogram").start();
+    assertThat(histogram.getInputStream())
+        .asString(StandardCharsets.UTF_8)
+        .contains("dev.ebb.")
+        .doesNotContain("calcite");
   }
 
   @Test

@@ -5,6 +5,7 @@ import dev.ebb.cli.client.HttpStatusException;
 import dev.ebb.cli.client.RequestRetrier;
 import dev.ebb.cli.client.UrlOption;
 import dev.ebb.cli.options.CodeOptions;
+import dev.ebb.cli.sql.SqlDeployments;
 import dev.ebb.cluster.metadata.Deployment;
 import dev.ebb.cluster.system.ConfigurationException;
 import dev.ebb.coordinator.ClusterStatus;
@@ -63,6 +64,7 @@ public final class DeployCommand implements Callable<Integer> {
       PipelineSource.Draft draft = codeOptions.draftNextVersion(current, client::downloadContent);
 
       Deployment next = draft.deployment();
+      mayChangeKeys |= SqlDeployments.isEdit(current, next);
       List<Change> changes = draft.changes();
       refuseChanges(
           changes,

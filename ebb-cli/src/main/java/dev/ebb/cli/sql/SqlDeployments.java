@@ -33,6 +33,16 @@ public final class SqlDeployments {
         : null;
   }
 
+  /**
+   * Returns whether {@code next} only edits the script of {@code current}. The compiler has then
+   * checked every edit, and one that it accepts may give later records other keys.
+   */
+  public static boolean isEdit(Deployment current, Deployment next) {
+    return current.parameters().containsKey(HASH_PARAMETER)
+        && current.pipelineName().equals(PIPELINE_NAME)
+        && current.jarHash().equals(next.jarHash());
+  }
+
   /** It compiles nothing, so a restart is quick, and works with any later release. */
   public static boolean runsScript(Deployment deployment, SqlScript script) {
     return script.computeHash().equals(deployment.parameters().get(HASH_PARAMETER));

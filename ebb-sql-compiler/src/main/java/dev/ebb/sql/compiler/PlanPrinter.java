@@ -8,10 +8,12 @@ import dev.ebb.sql.plan.Insert;
 import dev.ebb.sql.plan.OutputTable;
 import dev.ebb.sql.plan.Plan;
 import dev.ebb.sql.plan.Relation;
+import dev.ebb.sql.plan.ScalarFunction;
 import dev.ebb.sql.plan.SqlType;
 import dev.ebb.sql.plan.TopicFormat;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.StringJoiner;
 import java.util.function.Function;
@@ -20,6 +22,21 @@ import java.util.stream.Collectors;
 
 /** Prints a plan as one tree of operators for each statement. */
 final class PlanPrinter {
+  private static final Map<ScalarFunction, String> INFIX_OPERATORS =
+      Map.ofEntries(
+          Map.entry(ScalarFunction.AND, "AND"),
+          Map.entry(ScalarFunction.OR, "OR"),
+          Map.entry(ScalarFunction.IS_NOT_DISTINCT_FROM, "IS NOT DISTINCT FROM"),
+          Map.entry(ScalarFunction.EQUAL, "="),
+          Map.entry(ScalarFunction.LESS, "<"),
+          Map.entry(ScalarFunction.LESS_OR_EQUAL, "<="),
+          Map.entry(ScalarFunction.GREATER, ">"),
+          Map.entry(ScalarFunction.GREATER_OR_EQUAL, ">="),
+          Map.entry(ScalarFunction.ADD, "+"),
+          Map.entry(ScalarFunction.SUBTRACT, "-"),
+          Map.entry(ScalarFunction.MULTIPLY, "*"),
+          Map.entry(ScalarFunction.DIVIDE, "/"));
+
   private final StringBuilder text = new StringBuilder();
 
   private PlanPrinter() {}
@@ -64,7 +81,8 @@ final class PlanPrinter {
 
   private static String describeRelation(Relation relation) {
     List<Column> inputs =
-        relation.listInputs().stream().flatMap(input -> input.listColumns().stream()).toList();
+        Column.makeNamesUnique(
+            relation.listInputs().stream().flatMap(input -> input.listColumns().stream()).toList());
     IntFunction<String> names = index -> inputs.get(index).quoteName();
     String expressions = joinAll(relation.listExpressions(), each -> formatExpression(each, names));
     return switch (relation) {
@@ -134,9 +152,17 @@ final class PlanPrinter {
         if (text == null || type.isNumeric() || type.equals(SqlType.BOOLEAN)) {
           yield Objects.requireNonNullElse(text, "NULL");
         }
-        String quoted = "'" + text.replace("'", "''") + "'";
+        String quoted =
+            "'" + text.replaceFirst("(?s)^(.{80}).{4,}", "$1...").replace("'", "''") + "'";
         yield type.equals(SqlType.STRING) ? quoted : type.kind() + " " + quoted;
       }
+      case Expression.Call call when call.findPath(names).isPresent() ->
+          call.findPath(names).orElseThrow();
+      case Expression.Call(var function, var arguments, _)
+          when INFIX_OPERATORS.containsKey(function) ->
+          arguments.stream()
+              .map(argument -> formatExpression(argument, names))
+              .collect(Collectors.joining(" " + INFIX_OPERATORS.get(function) + " ", "(", ")"));
       case Expression.Call(var function, var arguments, var type) ->
           "%s(%s%s)"
               .formatted(

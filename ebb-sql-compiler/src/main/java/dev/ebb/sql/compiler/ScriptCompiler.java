@@ -34,11 +34,8 @@ public final class ScriptCompiler implements SqlCompiler {
       Thread.currentThread().interrupt();
       throw new IllegalStateException("the compilation of " + fileName + " was interrupted", e);
     } catch (ExecutionException e) {
-      // Calcite wraps some failures of the code that it calls.
-      for (Throwable cause = e; cause != null; cause = cause.getCause()) {
-        if (cause instanceof ScriptException refusal) {
-          throw new RefusedScriptException(refusal.describeIn(fileName, script));
-        }
+      if (e.getCause() instanceof ScriptException refusal) {
+        throw new RefusedScriptException(refusal.describeIn(fileName, script));
       }
       throw new IllegalStateException("cannot compile " + fileName, e);
     }

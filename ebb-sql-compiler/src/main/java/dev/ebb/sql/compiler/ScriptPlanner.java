@@ -257,11 +257,7 @@ final class ScriptPlanner {
   }
 
   private static List<InputTable> listInputs(Relation relation) {
-    return relation
-        .streamParts()
-        .filter(Relation.Scan.class::isInstance)
-        .map(scan -> ((Relation.Scan) scan).table())
-        .toList();
+    return relation.listScans().stream().map(Relation.Scan::table).toList();
   }
 
   private String hashText(List<Token> tokens, Set<String> usedNames) {

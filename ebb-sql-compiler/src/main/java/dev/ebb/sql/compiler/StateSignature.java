@@ -38,7 +38,7 @@ record StateSignature(List<Object> parts) {
 
   /** Whole rows that are stored must also keep the meaning of each column. */
   private static Object describeStoredInput(Relation relation) {
-    return List.of(relation.listColumns(), describeSources(relation));
+    return List.of(ColumnOrigins.listOrigins(relation), describeInput(relation));
   }
 
   private static Object describeSources(Relation relation) {
@@ -59,7 +59,11 @@ record StateSignature(List<Object> parts) {
       case Relation.Union(var inputs) ->
           List.of("union", inputs.stream().map(StateSignature::describeSources).toList());
       case Relation.Aggregate(var input, int keyCount, var calls) ->
-          List.of("aggregate", keyCount, calls, describeInput(input));
+          List.of(
+              "aggregate",
+              keyCount,
+              calls,
+              isEditable ? describeStoredInput(input) : describeInput(input));
       case Relation.Join(var kind, var left, var right, var keys, var condition) ->
           List.of(
               kind,

@@ -23,15 +23,19 @@ import org.junit.jupiter.params.provider.CsvSource;
 class EditsTest {
   private static final String SCRIPT =
       "SET 'table.local-time-zone' = 'UTC';"
-          + declareJson("events", "k INT, v INT, w INT, ts TIMESTAMP_LTZ(3)")
+          + declareJson("events", "k INT, v INT, w INT, r ROW<x INT, y INT>")
           + declareUpsert("users", "id INT, age INT, born TIMESTAMP_LTZ(3)", "id")
           + declareUpsert("totals", "k INT, total BIGINT, top INT", "k")
           + declareDebezium("pairs", "v INT, age BIGINT")
           + declareJson("copies", "v INT, other INT")
+          + declareJson("visits", "v INT, w INT")
+          + declareDebezium("wide", "total INT")
           + """
+          INSERT INTO visits SELECT v, w FROM events GROUP BY v, w;
+          INSERT INTO wide SELECT x FROM (SELECT SUM(k) AS x, SUM(w) AS y FROM events);
           INSERT INTO totals SELECT k, SUM(v) AS s, MAX(v) FROM events WHERE v > 0 GROUP BY k HAVING COUNT(*) > 1;
           INSERT INTO pairs SELECT e.v, u.age + EXTRACT(DAY FROM born) FROM events AS e JOIN users AS u ON e.k = u.id WHERE u.age > 17;
-          INSERT INTO copies SELECT a.v + 1, b.w FROM events AS a JOIN events AS b ON a.k = b.k;
+          INSERT INTO copies SELECT a.v + 1, b.w + b.x FROM events AS a JOIN (SELECT k, w, r.x, r.y FROM events) AS b ON a.k = b.k;
           """;
 
   @ParameterizedTest
@@ -50,6 +54,7 @@ class EditsTest {
           FROM events WHERE       | FROM (SELECT k + 1 AS k, v FROM events) WHERE
           WHERE u.age > 17        | WHERE u.age > 17 AND e.w = 1
           a.v + 1                 | a.v * 2
+          SELECT k, w, r.x        | SELECT k, w * 2 AS w, r.x
           """)
   void keepsTheStateOfEveryStatement(String original, String replacement) {
     SqlCompiler.Result edited = compileEdit(SCRIPT.replace(original, replacement));
@@ -77,6 +82,9 @@ class EditsTest {
           'topic' = 'users'     | 'topic' = 'people'          | pairs
           'UTC'                 | 'Asia/Tokyo'                | pairs
           a.v + 1               | a.w + 1                     | copies
+          b.w + b.x             | b.w + b.y                   | copies
+          GROUP BY v, w         | GROUP BY w, v               | visits
+          SELECT x FROM         | SELECT y FROM               | wide
           ON a.k = b.k          | ON a.v = b.k                | copies
           """)
   void refusesAnEditThatTheStateDoesNotFit(String original, String replacement, String topic) {

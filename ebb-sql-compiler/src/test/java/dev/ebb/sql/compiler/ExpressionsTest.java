@@ -115,6 +115,7 @@ class ExpressionsTest {
           TIMESTAMPDIFF(MONTH, dt, DATE '2024-02-29')  | 1
           TO_TIMESTAMP_LTZ(f, 0)                       | 1970-01-01 01:00:02.500
           TO_TIMESTAMP_LTZ('01/02/2024 10', 'dd/MM/yyyy HH') | 2024-02-01 10:00:00.000
+          TO_TIMESTAMP_LTZ('2024-07-01 09', 'yyyy-MM-dd HH', 'Asia/Tokyo') | 2024-07-01 02:00:00.000
           DATE_FORMAT('2024-01-01 10:00:00', 'HH')     | 10
           # Flink refuses these, or gives a wrong value.
           dt + INTERVAL '100' DAY                      | 2024-05-10

@@ -74,6 +74,7 @@ class RefusalsTest {
           SELECT k FROM t GROUP BY ^ROLLUP (k)                        | ROLLUP is not supported
           ^SELECT k FROM t EXCEPT SELECT k FROM u                     | use a join
           SELECT ^/*+ STATE_TTL('t' = '1d') */ k FROM t               | state TTLs
+          ^SELECT k FROM t QUALIFY ROW_NUMBER() OVER (ORDER BY t.*) = 1 | cannot be planned
           ^VALUES (1)                                                 | rows come from topics
           ^SELECT 1                                                   | rows come from topics
           SELECT k FROM ^TABLE(TUMBLE(TABLE t, DESCRIPTOR(ts), INTERVAL '1' DAY)) | windows are not supported yet

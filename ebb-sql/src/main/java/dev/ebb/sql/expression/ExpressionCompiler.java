@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.ebb.sql.plan.Expression;
 import dev.ebb.sql.plan.SqlType;
+import dev.ebb.sql.plan.StoredZone;
 import dev.ebb.sql.value.ValueException;
 import dev.ebb.sql.value.Values;
 import java.time.Instant;
@@ -125,7 +126,12 @@ public final class ExpressionCompiler {
       case TO_TIMESTAMP_LTZ ->
           getType(call, 0).isNumeric()
               ? Strict.ofBinary(arguments, (a, b) -> TimeFunctions.fromEpoch(a, (Long) b, type))
-              : TimeFunctions.compileParser(arguments, type, zone);
+              : TimeFunctions.compileParser(
+                  arguments,
+                  type,
+                  arguments.length == 2
+                      ? zone
+                      : new StoredZone(getText(call, 2), getText(call, 3)).decodeRules());
       case ROW, ARRAY -> row -> evaluateAll(arguments, row);
       case ELEMENT_AT ->
           Strict.ofBinary(arguments, (a, b) -> getElement((@Nullable Object[]) a, (Long) b));

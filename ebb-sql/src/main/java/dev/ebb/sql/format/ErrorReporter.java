@@ -9,8 +9,6 @@ import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.sql.plan.Column;
 import dev.ebb.sql.value.ValueException;
-import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -20,17 +18,8 @@ public final class ErrorReporter {
 
   private final JsonRowWriter rowWriter;
 
-  /** A name that occurs again, as after a join, gets its column's index as a suffix. */
   public ErrorReporter(List<Column> columns) {
-    var names = new HashSet<String>();
-    var renamed = new ArrayList<Column>();
-    for (Column column : columns) {
-      renamed.add(
-          names.add(column.name())
-              ? column
-              : new Column(column.name() + "$" + renamed.size(), column.type()));
-    }
-    rowWriter = new JsonRowWriter(renamed);
+    rowWriter = new JsonRowWriter(Column.makeNamesUnique(columns));
   }
 
   /** Reports that {@code row} has arrived, or else that it has been retracted. */

@@ -6,15 +6,14 @@ import dev.ebb.api.Message;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.sql.plan.Column;
 import dev.ebb.sql.plan.InputTable;
+import dev.ebb.sql.plan.SqlType;
 import dev.ebb.sql.plan.TopicFormat;
 import dev.ebb.sql.value.RowChange;
 import dev.ebb.sql.value.ValueException;
 import dev.ebb.sql.value.Values;
-import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JsonParser;
-import tools.jackson.core.JsonToken;
 
 /**
  * Turns the records of a topic into rows with all declared columns. For a table with a primary key,
@@ -22,25 +21,38 @@ import tools.jackson.core.JsonToken;
  * throws for a malformed record, which becomes a dead letter.
  */
 public final class InputParser implements FlatMapFunction<Message, RowChange> {
-  private record Envelope(
-      @Nullable String operation,
-      @Nullable Object @Nullable [] before,
-      @Nullable Object @Nullable [] after) {}
+  private static final int OPERATION = 0;
+  private static final int BEFORE = 1;
+  private static final int AFTER = 2;
 
   private final InputTable table;
-  private final JsonRowReader rowReader;
-  private final JsonRowReader keyReader;
+  private final JsonReader rowReader;
+  private final JsonReader keyReader;
+  private final JsonReader envelopeReader;
   private final int[] keyIndexes;
   private final int[] requiredIndexes;
 
-  public InputParser(InputTable table) {
+  /** Any JSON is valid as a string, so the strings outside {@code usedColumns} are only skipped. */
+  public InputParser(InputTable table, Set<Column> usedColumns) {
     this.table = table;
     List<String> names = Column.listNames(table.columns());
     keyIndexes = table.primaryKey().stream().mapToInt(names::indexOf).toArray();
     requiredIndexes = table.requiredColumns().stream().mapToInt(names::indexOf).toArray();
-    rowReader = new JsonRowReader(table.columns());
+    rowReader =
+        JsonReader.ofRow(
+            table.columns(),
+            column ->
+                usedColumns.contains(column)
+                    || table.requiredColumns().contains(column.name())
+                    || !column.type().equals(SqlType.STRING));
     keyReader =
-        new JsonRowReader(Arrays.stream(keyIndexes).mapToObj(table.columns()::get).toList());
+        JsonReader.ofRow(table.columns(), column -> table.primaryKey().contains(column.name()));
+    List<JsonReader.Member> envelope =
+        List.of(
+            new JsonReader.Member("op", OPERATION, JsonReader.ofType(SqlType.STRING)),
+            new JsonReader.Member("before", BEFORE, keyReader),
+            new JsonReader.Member("after", AFTER, rowReader));
+    envelopeReader = JsonReader.ofObject(envelope.size(), envelope);
   }
 
   @Override
@@ -49,12 +61,12 @@ public final class InputParser implements FlatMapFunction<Message, RowChange> {
     Bytes value = message.value();
     if (table.format() == TopicFormat.DEBEZIUM_JSON) {
       if (value != null) {
-        emitEnvelope(JsonRowReader.readDocument(value, this::readEnvelope), context);
+        emitEnvelope(envelopeReader.readDocument(value), context);
       }
     } else if (value != null) {
-      emitRow(JsonRowReader.readDocument(value, rowReader::readRow), context);
+      emitRow(rowReader.readDocument(value), context);
     } else if (table.format() == TopicFormat.UPSERT_JSON && key != null) {
-      context.emit(new RowChange(JsonRowReader.readDocument(key, this::readKey), null));
+      context.emit(new RowChange(keyReader.readDocument(key), null));
     } else {
       throw new ValueException("the record has no value" + (key == null ? " and no key" : ""));
     }
@@ -70,57 +82,31 @@ public final class InputParser implements FlatMapFunction<Message, RowChange> {
     context.emit(new RowChange(null, row));
   }
 
-  private void emitEnvelope(Envelope envelope, Context<RowChange> context) {
-    var before = envelope.before;
-    switch (envelope.operation) {
-      case "c", "r" -> emitRow(requireRow(envelope.after, "after"), context);
+  private void emitEnvelope(@Nullable Object[] envelope, Context<RowChange> context) {
+    var operation = (String) envelope[OPERATION];
+    switch (operation) {
+      case "c", "r" -> emitRow(requireRow(envelope[AFTER], "after"), context);
       case "u" -> {
-        var after = requireRow(envelope.after, "after");
-        if (before != null && !Values.haveEqualColumns(before, after, keyIndexes)) {
+        @Nullable Object[] after = requireRow(envelope[AFTER], "after");
+        if (envelope[BEFORE] instanceof Object[] before
+            && !Values.haveEqualColumns(before, after, keyIndexes)) {
           context.emit(new RowChange(before, null));
         }
         emitRow(after, context);
       }
-      case "d" -> context.emit(new RowChange(requireRow(before, "before"), null));
+      case "d" -> context.emit(new RowChange(requireRow(envelope[BEFORE], "before"), null));
       case null ->
           throw new ValueException(
               "the record has no field 'op'; if it is within 'payload', set Kafka Connect's"
                   + " value.converter.schemas.enable=false");
-      default -> throw ValueException.ofInvalidText(envelope.operation, "op: c, r, u or d");
+      default -> throw ValueException.ofInvalidText(operation, "op: c, r, u or d");
     }
   }
 
-  private Envelope readEnvelope(JsonParser parser) {
-    String operation = null;
-    @Nullable Object[] before = null;
-    @Nullable Object[] after = null;
-    for (String name = parser.nextName(); name != null; name = parser.nextName()) {
-      boolean isNull = parser.nextToken() == JsonToken.VALUE_NULL;
-      switch (name) {
-        case "op" -> operation = parser.getValueAsString();
-        case "before" -> before = isNull ? null : readKey(parser);
-        case "after" -> after = isNull ? null : rowReader.readRow(parser);
-        default -> {}
-      }
-      parser.skipChildren();
-    }
-    return new Envelope(operation, before, after);
-  }
-
-  /** Returns a row in which only the key's columns are set. */
-  private @Nullable Object[] readKey(JsonParser parser) {
-    @Nullable Object[] key = keyReader.readRow(parser);
-    var row = new @Nullable Object[table.columns().size()];
-    for (int position = 0; position < key.length; position++) {
-      row[keyIndexes[position]] = key[position];
-    }
-    return row;
-  }
-
-  private static @Nullable Object[] requireRow(@Nullable Object @Nullable [] row, String name) {
+  private static @Nullable Object[] requireRow(@Nullable Object row, String name) {
     if (row == null) {
       throw new ValueException("the record's op needs a row in '" + name + "'");
     }
-    return row;
+    return (@Nullable Object[]) row;
   }
 }

@@ -2,8 +2,10 @@ package dev.ebb.sql.plan;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -24,7 +26,33 @@ public sealed interface Expression {
 
   /** The result of {@code function}. */
   record Call(ScalarFunction function, List<Expression> arguments, SqlType type)
-      implements Expression {}
+      implements Expression {
+    /** Returns the name of the field that this call takes from a row. */
+    public Optional<String> findFieldName() {
+      SqlType row = arguments.getFirst().type();
+      return function == ScalarFunction.ELEMENT_AT
+              && row.kind() == SqlType.Kind.ROW
+              && arguments.getLast() instanceof Literal(String position, _)
+          ? Optional.of(row.fields().get(Integer.parseInt(position) - 1).name())
+          : Optional.empty();
+    }
+  }
+
+  /** Returns a name such as {@code bid.price} if this is a column, or a field of one. */
+  default Optional<String> findPath(IntFunction<String> columnNames) {
+    return switch (this) {
+      case Reference(int index, _) -> Optional.of(columnNames.apply(index));
+      case Call call ->
+          call.findFieldName()
+              .flatMap(
+                  field ->
+                      call.arguments()
+                          .getFirst()
+                          .findPath(columnNames)
+                          .map(row -> row + "." + field));
+      case Literal _ -> Optional.empty();
+    };
+  }
 
   /** Returns this expression and all within it. */
   default Stream<Expression> streamParts() {

@@ -31,6 +31,10 @@ public sealed interface Relation {
     return Stream.concat(Stream.of(this), listInputs().stream().flatMap(Relation::streamParts));
   }
 
+  default List<Scan> listScans() {
+    return streamParts().filter(Scan.class::isInstance).map(Scan.class::cast).toList();
+  }
+
   /** Some {@code columns} of a table, which include its primary key. */
   record Scan(InputTable table, List<Column> columns) implements Relation {
     @Override
@@ -70,10 +74,11 @@ public sealed interface Relation {
       List<Column> inputColumns = input.listColumns();
       var columns = new ArrayList<Column>();
       for (Expression expression : expressions) {
-        columns.add(
-            expression instanceof Expression.Reference reference
-                ? inputColumns.get(reference.index())
-                : new Column("EXPR$" + columns.size(), expression.type()));
+        String name =
+            expression
+                .findPath(index -> inputColumns.get(index).name())
+                .orElse("EXPR$" + columns.size());
+        columns.add(new Column(name, expression.type()));
       }
       return columns;
     }
@@ -142,8 +147,13 @@ public sealed interface Relation {
    * column, so that an edit of one argument changes no layout.
    */
   record Aggregate(Relation input, int keyCount, List<Call> calls) implements Relation {
-    /** A FILTER clause is part of the argument, which it turns into NULL. */
-    public record Call(AggregateFunction function, boolean isDistinct, SqlType type) {}
+    /**
+     * A FILTER clause is part of the argument, which it turns into NULL.
+     *
+     * @param position also counts unused calls, so that an edit cannot swap this for one of them
+     */
+    public record Call(
+        AggregateFunction function, boolean isDistinct, SqlType type, int position) {}
 
     @Override
     public List<Relation> listInputs() {

@@ -57,6 +57,7 @@ public enum ScalarFunction {
   EXTRACT(false),
   TIMESTAMPDIFF(true),
   DATE_FORMAT(true),
+  /** Takes a number and its precision, or a text, a pattern and perhaps a {@link StoredZone}. */
   TO_TIMESTAMP_LTZ(true),
   ROW(false),
   ARRAY(false),

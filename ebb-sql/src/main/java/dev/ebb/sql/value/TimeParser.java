@@ -47,24 +47,43 @@ public final class TimeParser {
       int start = position;
       nano = readNumber(1, Times.NANO_DIGITS) * Times.getNanosPerUnit(position - start);
     }
-    ZoneOffset offset = position == text.length() ? null : ZoneOffset.of(text.substring(position));
-    return new Result(date.atTime(hour, minute, second, nano), /* hasTime= */ true, offset);
+    return new Result(date.atTime(hour, minute, second, nano), /* hasTime= */ true, readOffset());
+  }
+
+  private @Nullable ZoneOffset readOffset() {
+    if (position == text.length()) {
+      return null;
+    }
+    boolean isUtc = position == text.length() - 1 && text.charAt(position) == 'Z';
+    return isUtc ? ZoneOffset.UTC : ZoneOffset.of(text.substring(position));
   }
 
   private int readPart(char separator) {
     require(tryConsume(separator));
-    return readNumber(1, 2);
+    int first = getDigit(position);
+    int second = getDigit(position + 1);
+    require(first >= 0);
+    position += second < 0 ? 1 : 2;
+    return second < 0 ? first : first * 10 + second;
   }
 
   private int readNumber(int minDigits, int maxDigits) {
-    int start = position;
-    int end = Math.min(text.length(), start + maxDigits);
     int value = 0;
-    while (position < end && text.charAt(position) >= '0' && text.charAt(position) <= '9') {
-      value = value * 10 + (text.charAt(position++) - '0');
+    int digitCount = 0;
+    for (int digit;
+        digitCount < maxDigits && (digit = getDigit(position + digitCount)) >= 0;
+        digitCount++) {
+      value = value * 10 + digit;
     }
-    require(position - start >= minDigits);
+    require(digitCount >= minDigits);
+    position += digitCount;
     return value;
+  }
+
+  /** Returns a negative number unless the text has a digit at {@code index}. */
+  private int getDigit(int index) {
+    int digit = index < text.length() ? text.charAt(index) - '0' : -1;
+    return digit > 9 ? -1 : digit;
   }
 
   private boolean tryConsume(char expected) {

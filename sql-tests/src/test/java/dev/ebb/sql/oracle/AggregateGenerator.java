@@ -1,6 +1,7 @@
 package dev.ebb.sql.oracle;
 
 import dev.ebb.sql.plan.SqlType;
+import java.util.List;
 import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 
@@ -16,6 +17,17 @@ record AggregateGenerator(TermGenerator terms) {
         .get();
   }
 
+  /** Prefers a plain column, whose values vary more than an expression's. */
+  private Term createArgument(List<Domain> domains) {
+    List<Term> columns =
+        terms.columns().stream()
+            .filter(column -> domains.contains(Domain.of(column.type())))
+            .toList();
+    return columns.isEmpty() || terms.choices().chooseWithPercent(25)
+        ? terms.createFrom(domains)
+        : terms.choices().chooseFrom(columns);
+  }
+
   private Call createAnyCall() {
     Choices choices = terms.choices();
     String name = choices.chooseText("COUNT", "SUM", "SUM", "AVG", "MIN", "MAX");
@@ -23,11 +35,11 @@ record AggregateGenerator(TermGenerator terms) {
         switch (name) {
           case "COUNT" ->
               choices.chooseWithPercent(40) ? Term.ofColumn("*", SqlType.NULL) : terms.createAny();
-          case "SUM", "AVG" -> terms.createFrom(Domain.NUMBERS);
-          default -> terms.createFrom(Domain.SCALARS);
+          case "SUM", "AVG" -> createArgument(Domain.NUMBERS);
+          default -> createArgument(Domain.SCALARS);
         };
     String quantifier =
-        !argument.ebb().equals("*") && choices.chooseWithPercent(25) ? "DISTINCT " : "";
+        !argument.ebb().equals("*") && choices.chooseWithPercent(35) ? "DISTINCT " : "";
     String ebbFilter = "";
     String postgresFilter = "";
     if (choices.chooseWithPercent(25)) {

@@ -12,8 +12,21 @@ import java.util.stream.Stream;
 final class Choices {
   private final RandomGenerator random;
 
+  /** Extreme values of one kind must meet each other, so each seed prefers one kind. */
+  private final int theme;
+
   Choices(long seed) {
     random = new SplittableRandom(seed);
+    theme = random.nextInt(6);
+  }
+
+  boolean chooseExtreme() {
+    return chooseWithPercent(theme % 2 == 0 ? 15 : 50);
+  }
+
+  /** Mostly returns this seed's own of three {@code groups}. */
+  <T> T chooseThemed(List<T> groups) {
+    return chooseWithPercent(80) ? groups.get(theme / 2) : chooseFrom(groups);
   }
 
   int chooseInt(int min, int max) {

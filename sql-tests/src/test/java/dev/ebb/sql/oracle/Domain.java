@@ -32,6 +32,12 @@ enum Domain {
   /** Longer than the sort keys of the state. */
   private static final String LONG_PREFIX = "x".repeat(1100);
 
+  private static final List<List<String>> EXTREME_STRINGS =
+      List.of(
+          List.of("😀", "a😀b", "～", "a～"),
+          List.of(" 12 ", "-1.5", "true", "2024-02-29", "2023-02-29", "1969-12-31 23:59:59.9999"),
+          List.of(LONG_PREFIX + "a", LONG_PREFIX + "b", "\"\\\n'", "%_"));
+
   final String postgresType;
   final List<SqlType> types;
 
@@ -70,13 +76,13 @@ enum Domain {
   }
 
   static String chooseText(SqlType type, Choices choices) {
-    boolean isExtreme = choices.chooseWithPercent(20);
+    boolean isExtreme = choices.chooseExtreme();
     return switch (of(type)) {
       case BOOLEAN -> choices.chooseText("true", "false");
       case INTEGER -> {
         long min = -1L << (countBits(type) - 1);
         yield isExtreme
-            ? choices.chooseFrom(List.of(min, ~min, -1L, 45L)).toString()
+            ? choices.chooseFrom(List.of(min, ~min, min, ~min, -1L, 45L)).toString()
             : choices.chooseText("0", "1", "2");
       }
       case DECIMAL ->
@@ -96,20 +102,7 @@ enum Domain {
               : choices.chooseText("0.0", "-0.0", "1.0", "0.1", "-2.5");
       case STRING ->
           isExtreme
-              ? choices.chooseText(
-                  "😀",
-                  "a😀b",
-                  "～",
-                  "\"\\\n'",
-                  "%_",
-                  " 12 ",
-                  "-1.5",
-                  "true",
-                  "2024-02-29",
-                  "2023-02-29",
-                  "1969-12-31 23:59:59.9999",
-                  LONG_PREFIX + "a",
-                  LONG_PREFIX + "b")
+              ? choices.chooseFrom(choices.chooseThemed(EXTREME_STRINGS))
               : choices.chooseText("", "a", "A", "a,b", "1");
       case DATE ->
           isExtreme

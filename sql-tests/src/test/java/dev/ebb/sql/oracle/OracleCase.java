@@ -5,6 +5,9 @@ import dev.ebb.sql.plan.SqlType;
 import dev.ebb.sql.plan.TopicFormat;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /** All that one seed determines: a script, and the changes of its inputs, in steps. */
@@ -51,7 +54,7 @@ record OracleCase(
         tables.stream().filter(table -> queries.contains(" " + table.name() + " AS t")).toList();
     return new OracleCase(
         seed,
-        script.toString(),
+        seed % 4 == 3 ? lowerKeywords(script.toString()) : script.toString(),
         used,
         outputs,
         choices.createList(8, 8, () -> createStep(used, choices)),
@@ -60,6 +63,17 @@ record OracleCase(
 
   byte[] compilePlan() {
     return new ScriptCompiler().compileScript("seed-" + seed + ".sql", script, null, 1).plan();
+  }
+
+  private static String lowerKeywords(String script) {
+    return Pattern.compile("('[^']*')|\\w+")
+        .matcher(script)
+        .replaceAll(
+            match ->
+                Matcher.quoteReplacement(
+                    match.group(1) != null
+                        ? match.group()
+                        : match.group().toLowerCase(Locale.ROOT)));
   }
 
   /** Some changes occur twice, as after a producer's retry without idempotence. */

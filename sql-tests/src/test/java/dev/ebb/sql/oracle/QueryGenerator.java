@@ -64,7 +64,7 @@ final class QueryGenerator {
     addRandomWhere(select, columns);
     boolean keepsKey = choices.chooseWithPercent(60);
     var terms = new ArrayList<>(keepsKey ? columns.subList(0, 2) : List.of());
-    terms.addAll(choices.chooseSubset(columns, 1, 3));
+    terms.addAll(choices.chooseSubset(columns, 1, 6));
     terms.addAll(createTerms(columns, 0, 2, isFullyUsed));
     return select.selectTerms(
         terms, IntStream.range(0, keepsKey ? table.keyCount() : 0).boxed().toList());
@@ -84,14 +84,14 @@ final class QueryGenerator {
     Query input = createQuery(depth, false);
     List<Term> columns = input.listColumns("t");
     Select select = addRandomWhere(Select.of(input), columns);
-    var keys = new ArrayList<>(choices.chooseSubset(columns, 0, 2));
+    var keys = new ArrayList<>(choices.chooseSubset(columns, 0, choices.chooseInt(1, 2)));
     if (choices.chooseWithPercent(25)) {
       // A ROW in a GROUP BY is a list of keys.
       keys.add(createGenerator(columns, 1).createFrom(Domain.SCALARS));
     }
     var aggregates = new AggregateGenerator(createGenerator(columns, 1));
     List<AggregateGenerator.Call> calls =
-        choices.createList(1, 3, () -> aggregates.createCall(isFullyUsed));
+        choices.createList(1, 6, () -> aggregates.createCall(isFullyUsed));
     var inputs = new ArrayList<>(keys);
     calls.forEach(call -> inputs.add(call.argument()));
     Term having = null;

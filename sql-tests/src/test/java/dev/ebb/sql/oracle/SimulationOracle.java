@@ -103,7 +103,7 @@ final class SimulationOracle {
         oracleCase
             .script()
             .replaceAll("\\bt\\.", "renamed.")
-            .replaceAll(" AS t\\b", " AS renamed")
+            .replaceAll("(?i) AS t\\b", " AS renamed")
             .replace(" (f0 ", " (added" + choices.chooseInt(0, 9) + " STRING, f0 ");
     plan = new ScriptCompiler().compileScript("edited.sql", script, plan, 2).plan();
     byte[] edited = plan;

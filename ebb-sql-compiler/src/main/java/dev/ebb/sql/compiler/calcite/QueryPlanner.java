@@ -2,6 +2,7 @@ package dev.ebb.sql.compiler.calcite;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Throwables;
 import dev.ebb.sql.compiler.logical.Logical;
 import dev.ebb.sql.compiler.script.ScriptException;
 import dev.ebb.sql.compiler.script.Token;
@@ -115,6 +116,12 @@ public final class QueryPlanner {
       throw new ScriptException(
           text.getOffset(e.getPosLine(), e.getPosColumn()),
           String.valueOf(requireNonNull(e.getCause()).getMessage()).replaceAll("\\s*\\R", " "));
+    } catch (RuntimeException | AssertionError e) {
+      // Calcite wraps some refusals, and crashes on a few invalid queries, such as ORDER BY t.*.
+      Throwable cause = Throwables.getRootCause(e);
+      throw cause instanceof ScriptException refusal
+          ? refusal
+          : tokens.getFirst().createError("this query cannot be planned: " + cause);
     }
   }
 

@@ -138,10 +138,13 @@ final class RelTranslator {
     Logical input = translateOperator(aggregate.getInput(), offset);
     List<Expression> columns =
         input instanceof Logical.Project project ? project.expressions() : input.listReferences();
+    List<AggregateCall> calls = aggregate.getAggCallList();
     return createAggregate(
         input instanceof Logical.Project project ? project.input() : input,
         aggregate.getGroupSet().asList().stream().map(columns::get).toList(),
-        aggregate.getAggCallList().stream().map(call -> translateCall(call, columns)).toList());
+        IntStream.range(0, calls.size())
+            .mapToObj(index -> translateCall(calls.get(index), index, columns))
+            .toList());
   }
 
   private static Logical createAggregate(
@@ -151,11 +154,13 @@ final class RelTranslator {
   }
 
   private static Logical.Aggregate.Call translateCall(
-      AggregateCall call, List<Expression> columns) {
+      AggregateCall call, int position, List<Expression> columns) {
     List<Expression> arguments = call.getArgList().stream().map(columns::get).toList();
     if (arguments.isEmpty() && !call.hasFilter()) {
       return new Logical.Aggregate.Call(
-          new Relation.Aggregate.Call(AggregateFunction.COUNT_ROWS, false, SqlType.BIGINT), null);
+          new Relation.Aggregate.Call(
+              AggregateFunction.COUNT_ROWS, false, SqlType.BIGINT, position),
+          null);
     }
     var conditions = new ArrayList<Expression>();
     if (call.hasFilter()) {
@@ -180,7 +185,7 @@ final class RelTranslator {
     var function = AggregateFunction.valueOf(call.getAggregation().getName());
     SqlType type = TypeRules.getAggregateType(function, argument.type());
     return new Logical.Aggregate.Call(
-        new Relation.Aggregate.Call(function, call.isDistinct(), type), argument);
+        new Relation.Aggregate.Call(function, call.isDistinct(), type, position), argument);
   }
 
   private Logical translateJoin(Join join, int offset) {

@@ -19,7 +19,10 @@ import dev.ebb.sql.plan.Expression.Literal;
 import dev.ebb.sql.plan.ScalarFunction;
 import dev.ebb.sql.plan.SqlType;
 import dev.ebb.sql.plan.SqlType.Kind;
+import dev.ebb.sql.plan.StoredZone;
 import dev.ebb.sql.value.ValueException;
+import java.time.DateTimeException;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -48,7 +51,7 @@ public final class CallResolver {
   public static Expression resolveCall(String name, List<Expression> arguments) {
     try {
       return findResolver(name).apply(new CallResolver(name, arguments));
-    } catch (ValueException e) { // A constant pattern is invalid.
+    } catch (ValueException | DateTimeException e) { // A constant pattern or zone is invalid.
       throw new TypingException(String.valueOf(e.getMessage()));
     }
   }
@@ -385,6 +388,17 @@ public final class CallResolver {
   }
 
   private Expression resolveToTimestamp() {
+    if (arguments.size() == 3) {
+      findLiteralText(1).ifPresent(TimeFunctions::parsePattern);
+      StoredZone zone = StoredZone.of(ZoneId.of(getLiteralText(2, "the time zone")));
+      return createCall(
+          ScalarFunction.TO_TIMESTAMP_LTZ,
+          MILLISECOND_INSTANT,
+          getArgument(0, STRING),
+          getArgument(1, STRING),
+          arguments.getLast(),
+          createString(zone.serializedRules()));
+    }
     requireCount(1, 2);
     boolean hasDefault = arguments.size() == 1;
     Expression form;
