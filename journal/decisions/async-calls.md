@@ -28,7 +28,14 @@ Only the chosen options were built.
 | A constant header per input, with the id and the key beside it | 21 µs |
 
 A later profile showed that 60% of the rest was a thread switch for each call, which must leave the event loop since the function may block.
-`CallThreads` now has one thread run the queued calls in turn, and adds threads only while calls block. That gave 17.9 and then 5.8 µs, in one run each.
+`CallThreads` now has one thread run the queued calls in turn, and adds threads only while calls block.
+
+| Build, in turn on a busy machine, all answers correct | CPU per record, three runs |
+| --- | --- |
+| 0.5.0 | 11.3; 12.9; 16.6 µs |
+| `f8f4a8b9`, with `CallThreads` | 5.9; 6.6; 10.0 µs |
+
+The first pair had given 17.9 and 5.8 µs, which overstated the gain. With both clusters on the same CPUs at once, they took 23.2 and 14.9.
 
 Virtual threads were rejected. A worker on one CPU has one carrier, which a function that computes, or blocks in native code, would keep from all other calls.
 

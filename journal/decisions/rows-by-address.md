@@ -30,8 +30,16 @@ The machine was shared and noisy. So two builds replayed the fleet's blocks **at
 | Flat sizes, and a copy of the loop for hints and combining functions | Not isolated |
 | Forced inlining, hashes of short keys without a loop, a virtual call for the emit check | 0.985 |
 
-In profiles of real clusters, the keyed loops fell from 4.84 to 4.2 times the unchanged parsing. One pair of `ebb bench fleet` runs, after the first two steps and at the same time on the same CPUs, gave 152,149 and 154,585 events per CPU-second.
-A pair in turn gave 202,578 and 131,258, with the generator slower by as much: runs in turn cannot show a gain of this size on such a machine.
+In profiles of real clusters, the keyed loops fell from 4.84 to 4.2 times the unchanged parsing.
+
+`ebb bench fleet` gains less. Two clusters of one worker ran at the same time on the same CPUs, at 90,000 positions/s with 33,000 trucks and 6 shards. All answers were correct.
+
+| Build | Its events per CPU-second | Those of 0.5.0 |
+| --- | --- | --- |
+| `c62e5b0a`, the first two steps | 154,585 | 152,149 |
+| `f8f4a8b9`, all steps and other changes, such as [typed columns](typed-columns.md) | 157,994; 155,992 | 150,471; 149,718 |
+
+A pair in turn gave 202,578 for 0.5.0 and 131,258 for `c62e5b0a`, whose generator was slower too. Runs in turn cannot show a gain of this size on such a machine.
 
 **The prototype's figures were not reached.** What remains is flat:
 
