@@ -6,17 +6,20 @@ const ERROR_LIFETIME_MS = 10_000;
 const HTTP_FORBIDDEN = 403;
 
 /** The headers "error" of the outputs' latest records. They need the right to consume, so they have a request of their own. */
-let outputErrors = [];
+const errorList = createElement("div", {});
 let nextErrorLookupMs = 0;
 
-/** Starts a request if one is due. The next refresh of the page shows its result. */
+/** Fills `errorList`, if a request is due. */
 async function refreshOutputErrors() {
   if (Date.now() < nextErrorLookupMs) {
     return;
   }
   nextErrorLookupMs = Infinity;
   try {
-    outputErrors = await fetchJson("output-errors");
+    const examples = await fetchJson("output-errors");
+    errorList.replaceChildren(
+      ...examples.map(({ topic, time_ms: timeMs, error }) => createCaption(`${topic}, ${formatTime(timeMs)}: ${error}`)),
+    );
   } catch (failure) {
     if (failure.statusCode === HTTP_FORBIDDEN) {
       return;
@@ -39,7 +42,7 @@ export function createOutputList({ status }) {
         `${formatTotal(status, rate)} records/s, ${formatTotal(status, records)} in all`,
       ]),
     ),
-    ...outputErrors.map(({ topic, time_ms: timeMs, error }) => createCaption(`${topic}, ${formatTime(timeMs)}: ${error}`)),
+    errorList,
   ];
 }
 

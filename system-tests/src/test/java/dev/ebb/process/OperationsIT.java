@@ -235,8 +235,7 @@ class OperationsIT {
         """;
 
     assertThat(renderWithResponses(Map.of("/overview", overview, "/output-errors", errors), script))
-        .contains(key, "data-is-cut=\"false\"")
-        .containsPattern("· 2 ?m[^<]* ago")
+        .contains(key, "data-is-cut=\"false\"", "· 120 s ago")
         .containsPattern("rejected, [^<]*: &lt;img src=x");
   }
 
