@@ -11,4 +11,6 @@ Each move also had the new owner and the standby download all of them.
 
 The footprint omits that share. A large run that is mostly output gets no further copies, and is the first to leave a filling disk. Small runs have the latest output, which consumers need during an outage of the store, so they are copied as before.
 
+**Check.** A stateless pipeline wrote six million records, or 940 MB, on workers with disks of 620 MB. It had kept a second worker for them, and now ran on one throughout (one run each).
+
 **What remains.** A move still loads the index of every run: by calculation 60 MB for 100 GB of output. Expired output is removed by a merge, which rewrites the rest. An output table with a number above 127 counts as state.
