@@ -72,6 +72,19 @@ So a type keeps its varints if a quarter of its columns would only wrap an encod
 
 With 23 records per slice, runs took 174 ns against 223 for conversion and packing per frame, but 17.1 bytes against 13.4. With 12 they took the same time, and 20.6 bytes against 14.0. Hence the threshold.
 
+### End to end
+
+With shared words, the same three nodes spent 66 per mille on handoffs and 39 on the log, in one run.
+
+**`ebb bench fleet` on one machine shows no gain.** These runs alternated, with 3 workers on a loaded host. Each had 11 to 16 migrations in a timed phase of 22 or 30 s, and the later build has other changes too.
+
+| Positions/s | 0.5.0, thousand events per CPU-second | `f8f4a8b9` | p99 in ms, 0.5.0 | `f8f4a8b9` |
+| --- | --- | --- | --- | --- |
+| 150,000 | 111, 145, 183 | 126, 142, 152 | 202, 161, 143 | 195, 221, 264 |
+| 250,000 | 181 | 182, 166 | 232 | 708, 1,162 |
+
+The noise exceeds the expected gain, and 0.5.0 packed no frames within one machine. The cause of the higher latency at 250,000/s is unknown. Repeat this on a quiet machine, with a longer warm-up.
+
 ## What did not help
 
 | Trial | Result |
