@@ -76,7 +76,7 @@ With 23 records per slice, runs took 174 ns against 223 for conversion and packi
 
 With shared words, the same three nodes spent 66 per mille on handoffs and 39 on the log, in one run.
 
-**`ebb bench fleet` on one machine shows no gain.** These runs alternated, with 3 workers on a loaded host. Each had 11 to 16 migrations in a timed phase of 22 or 30 s, and the later build has other changes too.
+**`ebb bench fleet` on one machine shows no gain.** These runs alternated, with 3 workers on a loaded host. The timed phase of 30 s at the lower rate had 13 to 16 migrations. That of 22 s at the higher rate had none before the load ended. The later build has other changes too.
 
 | Positions/s | 0.5.0, thousand events per CPU-second | `f8f4a8b9` | p99 in ms, 0.5.0 | `f8f4a8b9` |
 | --- | --- | --- | --- | --- |
