@@ -14,11 +14,7 @@ final class AbandonedRecords {
     for (String stageName : HeldRecords.listStageNames(chain.state)) {
       if (Arrays.stream(operators)
           .noneMatch(
-              operator ->
-                  (operator instanceof EventTimeKeyedOperator
-                          || operator instanceof AsyncOperator
-                          || operator instanceof LookupOperator)
-                      && operator.stage.name().equals(stageName))) {
+              operator -> operator.holdsRecords() && operator.stage.name().equals(stageName))) {
         queues.add(new HeldRecords(chain, stageName));
       }
     }

@@ -68,6 +68,11 @@ final class AsyncOperator extends Operator implements CallQueue {
   }
 
   @Override
+  boolean holdsRecords() {
+    return true;
+  }
+
+  @Override
   public String getStageName() {
     return stage.name();
   }

@@ -125,11 +125,10 @@ public final class CallGuard {
 
   /** Samples the key of the call in progress, if it has one. Any thread may call it. */
   public void sampleCall() {
-    if (site instanceof Operator operator) {
-      Object key = operator.chain.peekKey(operator.getKeyIndex());
-      if (key != null) {
-        keySamples.addTimeSample(key);
-      }
+    CallSite current = site;
+    Object key = current == null ? null : current.peekKey();
+    if (key != null) {
+      keySamples.addTimeSample(key);
     }
   }
 

@@ -33,6 +33,11 @@ interface CallSite {
   /** Returns the stage that takes the records. */
   Stage getTargetStage();
 
+  /** Returns the key of the call in progress, or null. Any thread may call it. */
+  default @Nullable Object peekKey() {
+    return null;
+  }
   /** Undoes the call in progress. */
+
   default void abortCall() {}
 }

@@ -245,7 +245,7 @@ final class ChainContext {
 
     /** Only a stage's own calls can be undone and repeated. */
     private <T> T callRepeatably(Supplier<T> lookup) {
-      if (!(guard.getSite() instanceof Operator operator) || operator instanceof CombineOperator) {
+      if (!(guard.getSite() instanceof Operator operator) || !operator.canAwaitExternalValues()) {
         throw new IllegalStateException(
             "a key selector or a combine cannot use a format that needs an external value; use it"
                 + " in a map");

@@ -229,9 +229,7 @@ public final class ChainExecutor {
    */
   public void retainPostponedTimers() {
     for (Operator operator : operators) {
-      if (operator instanceof EventTimeKeyedOperator keyed) {
-        keyed.retainPostponedTimers();
-      }
+      operator.retainPostponedTimers();
     }
   }
 
@@ -257,9 +255,9 @@ public final class ChainExecutor {
 
   /** Gives the block that has just begun requests for the rows of the chain's tables. */
   public void offerRowRequests(List<RowRequest> requests) {
-    for (Operator operator : operators) {
-      if (operator instanceof TableOperator table && !chain.isSpeculative) {
-        table.offerRequests(requests);
+    if (!chain.isSpeculative) {
+      for (Operator operator : operators) {
+        operator.offerRowRequests(requests);
       }
     }
   }

@@ -76,6 +76,11 @@ final class CombineOperator extends Operator {
   }
 
   @Override
+  boolean canAwaitExternalValues() {
+    return false;
+  }
+
+  @Override
   CallLoop createLoop() {
     return CallLoop.create(this, (record, _) -> process(record));
   }

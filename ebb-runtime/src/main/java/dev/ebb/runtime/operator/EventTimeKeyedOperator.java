@@ -28,7 +28,12 @@ final class EventTimeKeyedOperator extends KeyedOperator {
     heldRecords = new HeldRecords(chain, stage.name());
   }
 
-  /** See {@link ChainExecutor#retainPostponedTimers}. */
+  @Override
+  boolean holdsRecords() {
+    return true;
+  }
+
+  @Override
   void retainPostponedTimers() {
     retainsPostponedTimers = true;
   }

@@ -48,6 +48,11 @@ final class LookupOperator extends Operator {
   }
 
   @Override
+  boolean holdsRecords() {
+    return true;
+  }
+
+  @Override
   void loadState() {
     heldRecords.loadBounds();
     if (load != null) {

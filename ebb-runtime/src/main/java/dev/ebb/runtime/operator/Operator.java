@@ -7,10 +7,12 @@ import dev.ebb.api.OutputTag;
 import dev.ebb.api.Stage;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.cluster.control.Counters;
+import dev.ebb.cluster.control.RowRequest;
 import dev.ebb.runtime.graph.Edge;
 import dev.ebb.runtime.keyed.BatchKeys;
 import dev.ebb.runtime.watermark.Watermark;
 import dev.ebb.state.StateUnavailableException;
+import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
@@ -91,7 +93,23 @@ abstract class Operator implements Context<Object>, CallSite {
     return true;
   }
 
+  /** Returns whether a call can be repeated once an external value has arrived. */
+  boolean canAwaitExternalValues() {
+    return true;
+  }
+  /** See {@link ChainExecutor#offerRowRequests}. */
+
+  void offerRowRequests(List<RowRequest> requests) {}
+  /** See {@link ChainExecutor#retainPostponedTimers}. */
+
+  void retainPostponedTimers() {}
+  /** Returns whether the stage takes back its {@link HeldRecords}. */
+
+  boolean holdsRecords() {
+    return false;
+  }
   /** Reads what the stage must know before a new executor makes any call. */
+
   void loadState() {}
 
   /** Returns true if it has stored the record at {@code index} for a later call. */
@@ -210,8 +228,8 @@ abstract class Operator implements Context<Object>, CallSite {
       return true;
     }
     chain.guard.enterSite(this);
-    if (watermark != null && watermark.source instanceof WatermarkMerger merger) {
-      merger.offerRecords();
+    if (watermark != null) {
+      watermark.source.offerRecords();
     }
     outputs.getMainPort().expectCalls(batch.size());
     if (nextInputIndex == 0 && !chain.guard.hasSkips()) {
@@ -365,6 +383,11 @@ abstract class Operator implements Context<Object>, CallSite {
   @Override
   public @Nullable Call describeCall() {
     return describeInput(nextInputIndex);
+  }
+
+  @Override
+  public final @Nullable Object peekKey() {
+    return chain.peekKey(keyIndex);
   }
 
   final @Nullable Call describeInput(int index) {

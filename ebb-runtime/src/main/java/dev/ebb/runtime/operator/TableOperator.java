@@ -62,7 +62,8 @@ final class TableOperator extends Operator {
         .isPresent();
   }
 
-  void offerRequests(List<RowRequest> offered) {
+  @Override
+  void offerRowRequests(List<RowRequest> offered) {
     offered.stream().filter(request -> request.table().equals(stage.name())).forEach(requests::add);
   }
 

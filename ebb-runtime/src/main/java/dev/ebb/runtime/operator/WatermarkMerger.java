@@ -129,8 +129,8 @@ final class WatermarkMerger implements WatermarkSource {
     hasNewLocalRange |= !range.equals(localRangesByEdge.put(edge.id(), range));
   }
 
-  /** Notes that the stage has got records since the last update. */
-  void offerRecords() {
+  @Override
+  public void offerRecords() {
     hasNewRecords = !edges.followedGroups.isEmpty();
   }
 

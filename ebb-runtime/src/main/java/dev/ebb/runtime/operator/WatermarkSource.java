@@ -11,7 +11,10 @@ interface WatermarkSource {
   /** Returns the watermark after the batch so far. Call it when no record is in the chain. */
   Watermark updateWatermark();
 
+  /** Notes that the stage has got records since the last update. */
+  default void offerRecords() {}
   /** Returns what the stage's readers learn of {@code current}. */
+
   default Watermark createReport(Watermark current) {
     return current;
   }
