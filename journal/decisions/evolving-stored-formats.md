@@ -28,7 +28,7 @@ which no archive has. It replaces a test that made its old snapshot by cutting t
 
 ## Replay rules
 
-Each constant of `ReplayRules` names a behavior and its last revision. One comparison was `== LATEST`, and selected the encoding of JSON keys.
+Until release 0.5.0, each constant of `ReplayRules` named a behavior and its last revision. One comparison was `== LATEST`, and selected the encoding of JSON keys.
 Adding a revision would have made the third release's replays encode keys differently. `Revision.isBefore` is now private to its package.
 
 ## What was deleted

@@ -34,3 +34,11 @@ The release archive grows by the engine's 77 MB jar. A node without the marker i
 On four cores that other builds shared, the migration of a test's archive took 13 to 14 s.
 In one run, a fleet cluster of 0.5.0 with three workers was killed at 5,000 records a second. The new release was ready 39 s later, and the generator, which had gone on sending, found all 506,779 positions and their outputs correct.
 Large states, Kubernetes and systemd were not tried, and S3 only as the tests' in-memory server.
+
+## What the current engine no longer has
+
+The rules that replayed each earlier release's behavior took about 1,650 lines. The decoders of old logs, Raft entries and manifests, and the code of a running version with the legacy form,
+took about 1,300. The conversion of stored keys and values stays, since a migration rewrites no run.
+
+**Wrong guess.** The rules seemed to serve only replays. The tests of those conversions also used them, to write each release's state. They now load blocks that
+release 0.5.0 has recorded (`RecordedBlock`). The old forms of sliding windows, joins and deduplication have only the archives in `system-tests/stored-data`.
