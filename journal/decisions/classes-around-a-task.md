@@ -1,22 +1,23 @@
-# The cycle of classes around `Task`
+# The classes around `Task`
 
-**Problem.** Twenty classes of `dev.ebb.worker.task` depended on each other in a cycle, by `jdeps`. Most of them were in it only through `TaskServices`:
-every part of a task takes it, and its `GroupCommit` and `TaskScheduler` named `Task` and `TaskExecution`.
+**Problem.** `Task` had 906 lines, in one package with everything that touches a task. A block's way led through `Task`, `TaskExecution` and `BlockRunner`,
+which called back to verify and finish it. Every part took `TaskServices`, which mixed the worker's resources with those of its one pipeline.
 
-| Change | Classes that left the cycle |
-| --- | --- |
-| `GroupCommit` takes a `LoggedTask` | It, `Round`, `RoundQueue`, `DeferredRounds` |
-| `TaskScheduler` takes a `ScheduledTask` | It, `ParallelExecutor`, `RunningTasks` |
-| Both, with `FlushRequest` and `StepOutcome` as types of their own | `TaskServices`, `Lookahead`, `TaskOutputs`, `Replay`, `ExecutorBinding` |
-| `BlockSample` as a type of its own | `WarmUp` |
-| `Admission` holds the capacity rules, and the input path takes an `AdmittingTask` | `Ingress`, `SliceIntake`, `TableFlusher`, `TaskCalls` |
+| Question | Choice | Reason |
+| --- | --- | --- |
+| Where does a block end? | `BlockExecutor` returns a `BlockResult`. | `Task.executeBlock` then shows what follows a block, and the executor calls nothing back. |
+| How do the scheduler and the group commit reach a task? | Through `TaskTurns` and `TaskLog`, which know only the interface `TaskSteps` | Their bookkeeping was a large part of `Task`. |
+| How does a part wake another? | A `Signal` in the `TaskContext` | No part needs a reference to `Task`, which `ArchitectureTest` checks. |
+| Who adds an input that no producer sent? | A `ControlInputSource` | Stalls, watermarks, results of calls, requests for rows and output limits each had code in several methods. |
+| What does a second pipeline need of its own? | A `PipelineContext` | The rest is in `WorkerResources`. |
 
-`ArchitectureTest` keeps `TaskServices` and the input path free of `Task`. The price is that 13 package-private methods of `Task` are public.
+`Task` has 240 lines. The change adds 400 lines in all, mostly constructors and imports. It removes no work from a tick: `Task.tick` does not appear in the profiles of
+the fleet on 12 machines, whose fixed cost is in packets and wake-ups.
 
-**Wrong guess.** With seven classes left, each seemed to need an interface of five to ten methods. Most of those calls asked for capacity, so
-`Ingress` and `TaskCalls` now need no reference to a task, and the others share six methods.
+## The executor's classes
 
-**Left: three classes.** `Task` creates `TaskExecution`, whose `BlockRunner` calls back to verify and finish each block.
+`runtime.call`, `runtime.handoff`, `runtime.output` and `runtime.redrive` have the classes that do not know `ChainContext`. The operators stay in one package.
+Each of them uses that class's mutable fields, so a package per kind of operator would make those public. That division needs a smaller `ChainContext` first:
+its tables, its dead letters and its traced timers belong to one kind each.
 
-**Other cycles of classes**, by `jdeps`: 43 around `ChainContext`, 43 around the recursive `CodecResolver`, and 29 around the upgrade of stored keys.
-Packages are in cycles only through `compat`. `jdeps` also found one between `state` and `state.cache`, through an inlined constant, which ArchUnit does not see. It is removed.
+**Other cycles of classes**, by `jdeps` for release 0.5.0: 43 around the recursive `CodecResolver`, and 29 around the upgrade of stored keys.
