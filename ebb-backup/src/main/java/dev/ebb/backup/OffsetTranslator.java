@@ -7,7 +7,7 @@ import dev.ebb.api.codec.Decoder;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.catalog.CommittedOffset;
 import dev.ebb.runtime.graph.Topology;
-import dev.ebb.runtime.operator.RedriveHeader;
+import dev.ebb.runtime.redrive.RedriveHeader;
 import dev.ebb.worker.output.OutputPartition;
 import java.io.IOException;
 import java.util.ArrayList;

@@ -1,7 +1,7 @@
 package dev.ebb.backup;
 
 import dev.ebb.cluster.TaskId;
-import dev.ebb.runtime.operator.CallGuard;
+import dev.ebb.runtime.call.CallGuard;
 import java.io.IOError;
 import java.io.IOException;
 import java.io.InterruptedIOException;

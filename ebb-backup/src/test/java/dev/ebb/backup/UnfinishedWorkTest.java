@@ -18,7 +18,7 @@ import dev.ebb.cluster.metadata.ShardCounts;
 import dev.ebb.runtime.graph.Topology;
 import dev.ebb.runtime.keyed.TaskState;
 import dev.ebb.runtime.operator.ChainExecutor;
-import dev.ebb.runtime.operator.ChainOutput;
+import dev.ebb.runtime.output.ChainOutput;
 import dev.ebb.state.objects.DirectoryObjectStore;
 import dev.ebb.state.offline.OfflineTaskStore;
 import dev.ebb.worker.format.TaskSnapshot;

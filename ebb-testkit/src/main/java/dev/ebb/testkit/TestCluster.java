@@ -9,7 +9,7 @@ import dev.ebb.runtime.eventtime.SourceReport;
 import dev.ebb.runtime.graph.Chain;
 import dev.ebb.runtime.graph.Topology;
 import dev.ebb.runtime.operator.CallResults;
-import dev.ebb.runtime.operator.ChainOutput;
+import dev.ebb.runtime.output.ChainOutput;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;

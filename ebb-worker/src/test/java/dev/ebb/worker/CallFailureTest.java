@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.metadata.Command.RecordFailedCall.Action;
+import dev.ebb.runtime.call.CallGuard;
 import dev.ebb.runtime.keyed.compat.ChangedKeyError;
-import dev.ebb.runtime.operator.CallGuard;
 import org.junit.jupiter.api.Test;
 
 /** The errors are created in the engine's package, as their stack traces show. */

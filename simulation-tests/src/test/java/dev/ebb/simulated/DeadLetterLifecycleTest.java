@@ -9,7 +9,7 @@ import dev.ebb.api.Message;
 import dev.ebb.api.Pipeline;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.state.ValueState;
-import dev.ebb.runtime.operator.RedriveHeader;
+import dev.ebb.runtime.redrive.RedriveHeader;
 import dev.ebb.worker.topic.DiscardBatch;
 import dev.ebb.worker.topic.RedriveBatch;
 import dev.ebb.worker.topic.SourcePayload;

@@ -10,7 +10,7 @@ import dev.ebb.runtime.graph.Chain;
 import dev.ebb.runtime.graph.Topology;
 import dev.ebb.runtime.keyed.TaskState;
 import dev.ebb.runtime.operator.ChainExecutor;
-import dev.ebb.runtime.operator.ChainOutput;
+import dev.ebb.runtime.output.ChainOutput;
 import dev.ebb.state.StateUnavailableException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

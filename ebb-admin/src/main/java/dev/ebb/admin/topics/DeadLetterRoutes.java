@@ -12,7 +12,7 @@ import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.DecodingException;
 import dev.ebb.gateway.rpc.SourceWriter;
 import dev.ebb.gateway.rpc.TopicClient;
-import dev.ebb.runtime.operator.RedriveHeader;
+import dev.ebb.runtime.redrive.RedriveHeader;
 import dev.ebb.state.TaskStore;
 import dev.ebb.worker.topic.DiscardBatch;
 import dev.ebb.worker.topic.RedriveBatch;

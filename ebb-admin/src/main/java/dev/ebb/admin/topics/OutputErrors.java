@@ -4,7 +4,7 @@ import dev.ebb.api.Message;
 import dev.ebb.api.Pipeline;
 import dev.ebb.gateway.rpc.TopicClient;
 import dev.ebb.gateway.rpc.TopicReader;
-import dev.ebb.runtime.operator.UserCode;
+import dev.ebb.runtime.call.UserCode;
 import java.nio.charset.StandardCharsets;
 import java.util.Comparator;
 import java.util.HashSet;

@@ -4,7 +4,7 @@ import dev.ebb.admin.http.Json;
 import dev.ebb.admin.topics.DeadLetter;
 import dev.ebb.cli.client.RetryingClient;
 import dev.ebb.cli.client.UrlOption;
-import dev.ebb.runtime.operator.DeadLetterState;
+import dev.ebb.runtime.redrive.DeadLetterState;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import java.util.function.Predicate;

@@ -12,7 +12,7 @@ import dev.ebb.cli.MockHttpServers;
 import dev.ebb.cli.client.AdminClient;
 import dev.ebb.cli.client.RetryingClient;
 import dev.ebb.gateway.Limits;
-import dev.ebb.runtime.operator.RedriveHeader;
+import dev.ebb.runtime.redrive.RedriveHeader;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;

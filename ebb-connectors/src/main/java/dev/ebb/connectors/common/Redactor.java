@@ -1,6 +1,6 @@
 package dev.ebb.connectors.common;
 
-import dev.ebb.runtime.operator.UserCode;
+import dev.ebb.runtime.call.UserCode;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;

@@ -4,7 +4,7 @@ import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Schema;
 import dev.ebb.api.compat.DocumentOutline;
 import dev.ebb.api.compat.LegacyForm;
-import dev.ebb.runtime.operator.UserCode;
+import dev.ebb.runtime.call.UserCode;
 import java.lang.reflect.AnnotatedElement;
 import java.lang.reflect.Executable;
 import java.util.ArrayList;

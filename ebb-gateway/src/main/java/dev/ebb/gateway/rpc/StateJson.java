@@ -2,7 +2,7 @@ package dev.ebb.gateway.rpc;
 
 import com.fasterxml.jackson.annotation.JsonValue;
 import dev.ebb.api.codec.Bytes;
-import dev.ebb.runtime.operator.UserCode;
+import dev.ebb.runtime.call.UserCode;
 import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -14,7 +14,7 @@ import dev.ebb.cluster.io.Network;
 import dev.ebb.cluster.io.Receiver;
 import dev.ebb.cluster.metadata.Member;
 import dev.ebb.gateway.rpc.RpcMessage.Body;
-import dev.ebb.runtime.operator.UserCode;
+import dev.ebb.runtime.call.UserCode;
 import dev.ebb.worker.Worker;
 import dev.ebb.worker.ownership.CutService;
 import dev.ebb.worker.serving.StateReader;

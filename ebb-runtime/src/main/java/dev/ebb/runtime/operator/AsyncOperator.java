@@ -9,6 +9,7 @@ import dev.ebb.api.codec.SelfDescribingCodec;
 import dev.ebb.runtime.graph.Edge;
 import dev.ebb.runtime.operator.CallResults.Result;
 import dev.ebb.runtime.operator.HeldRecords.PendingCall;
+import dev.ebb.runtime.redrive.RedriveHeader;
 import dev.ebb.runtime.watermark.Watermark;
 import dev.ebb.state.StateUnavailableException;
 import java.util.ArrayList;

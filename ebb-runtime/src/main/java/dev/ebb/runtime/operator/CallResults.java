@@ -1,6 +1,7 @@
 package dev.ebb.runtime.operator;
 
 import dev.ebb.api.codec.Bytes;
+import dev.ebb.runtime.call.UserCode;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;

@@ -8,6 +8,8 @@ import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.api.codec.Schema;
 import dev.ebb.api.codec.SelfDescribingCodec;
+import dev.ebb.runtime.call.RecordPositions;
+import dev.ebb.runtime.call.UserCode;
 import dev.ebb.runtime.keyed.BatchKeys;
 import dev.ebb.runtime.operator.CombineGroups.Group;
 import dev.ebb.runtime.schema.HistoryDecoder;

@@ -6,6 +6,7 @@ import dev.ebb.runtime.graph.Edge;
 import dev.ebb.runtime.graph.StageGraph;
 import dev.ebb.runtime.graph.Topology;
 import dev.ebb.runtime.keyed.TaskState;
+import dev.ebb.runtime.output.ChainOutput;
 import java.util.List;
 import java.util.Objects;
 

@@ -6,6 +6,9 @@ import dev.ebb.api.codec.CellLayout;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.DecodingException;
 import dev.ebb.runtime.eventtime.SendTime;
+import dev.ebb.runtime.handoff.HandoffForm;
+import dev.ebb.runtime.handoff.HandoffHeader;
+import dev.ebb.runtime.handoff.HandoffRun;
 import dev.ebb.runtime.packing.CellBuffer;
 import org.jspecify.annotations.Nullable;
 

@@ -8,6 +8,7 @@ import dev.ebb.runtime.keyed.TaskState;
 import dev.ebb.runtime.operator.HeldRecords.Bounds;
 import dev.ebb.runtime.operator.HeldRecords.Entry;
 import dev.ebb.runtime.operator.HeldRecords.PendingCall;
+import dev.ebb.runtime.redrive.RedriveHeader;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;

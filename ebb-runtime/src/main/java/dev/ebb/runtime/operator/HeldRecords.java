@@ -7,6 +7,7 @@ import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.runtime.keyed.TaskState;
+import dev.ebb.runtime.redrive.RedriveHeader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

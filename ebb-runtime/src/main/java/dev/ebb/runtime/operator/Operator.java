@@ -8,6 +8,9 @@ import dev.ebb.api.Stage;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.cluster.control.Counters;
 import dev.ebb.cluster.control.RowRequest;
+import dev.ebb.runtime.call.Call;
+import dev.ebb.runtime.call.CallSite;
+import dev.ebb.runtime.call.RecordPositions;
 import dev.ebb.runtime.graph.Edge;
 import dev.ebb.runtime.keyed.BatchKeys;
 import dev.ebb.runtime.watermark.Watermark;
@@ -97,19 +100,19 @@ abstract class Operator implements Context<Object>, CallSite {
   boolean canAwaitExternalValues() {
     return true;
   }
+
   /** See {@link ChainExecutor#offerRowRequests}. */
-
   void offerRowRequests(List<RowRequest> requests) {}
+
   /** See {@link ChainExecutor#retainPostponedTimers}. */
-
   void retainPostponedTimers() {}
-  /** Returns whether the stage takes back its {@link HeldRecords}. */
 
+  /** Returns whether the stage takes back its {@link HeldRecords}. */
   boolean holdsRecords() {
     return false;
   }
-  /** Reads what the stage must know before a new executor makes any call. */
 
+  /** Reads what the stage must know before a new executor makes any call. */
   void loadState() {}
 
   /** Returns true if it has stored the record at {@code index} for a later call. */

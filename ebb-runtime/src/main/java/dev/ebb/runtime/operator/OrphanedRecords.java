@@ -8,6 +8,8 @@ import dev.ebb.cluster.metadata.Layout;
 import dev.ebb.runtime.graph.Edge;
 import dev.ebb.runtime.graph.StageHistories;
 import dev.ebb.runtime.graph.Topology;
+import dev.ebb.runtime.handoff.HandoffHeader;
+import dev.ebb.runtime.redrive.RedriveHeader;
 import dev.ebb.runtime.schema.HistoryDecoder;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

@@ -5,6 +5,7 @@ import dev.ebb.api.codec.DryRun;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.api.codec.Schema;
 import dev.ebb.api.codec.SinkEncoding;
+import dev.ebb.runtime.call.UserCode;
 import dev.ebb.runtime.keyed.BatchKeys;
 import dev.ebb.runtime.packing.BatchPacker;
 import dev.ebb.runtime.schema.Schemas;

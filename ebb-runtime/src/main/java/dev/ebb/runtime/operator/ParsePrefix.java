@@ -4,6 +4,7 @@ import dev.ebb.api.Stage;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
+import dev.ebb.runtime.call.UserCode;
 import dev.ebb.runtime.eventtime.BatchSender;
 import dev.ebb.runtime.graph.Edge;
 import java.util.ArrayList;

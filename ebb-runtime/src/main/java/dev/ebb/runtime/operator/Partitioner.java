@@ -3,6 +3,8 @@ package dev.ebb.runtime.operator;
 import dev.ebb.api.KeyType;
 import dev.ebb.api.Stage;
 import dev.ebb.api.codec.Codec;
+import dev.ebb.runtime.call.Call;
+import dev.ebb.runtime.call.CallSite;
 import dev.ebb.runtime.graph.Edge;
 import java.util.Objects;
 import java.util.function.BiConsumer;

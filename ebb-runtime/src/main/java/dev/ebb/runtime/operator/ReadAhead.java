@@ -1,5 +1,7 @@
 package dev.ebb.runtime.operator;
 
+import dev.ebb.runtime.call.CallGuard;
+import dev.ebb.runtime.call.UserCode;
 import dev.ebb.runtime.graph.Speculation;
 import dev.ebb.runtime.graph.StageGraph;
 import org.slf4j.Logger;

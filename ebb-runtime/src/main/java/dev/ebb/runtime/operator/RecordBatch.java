@@ -1,5 +1,6 @@
 package dev.ebb.runtime.operator;
 
+import dev.ebb.runtime.call.RecordPositions;
 import dev.ebb.runtime.graph.Edge;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;

@@ -4,6 +4,7 @@ import dev.ebb.api.Stage;
 import dev.ebb.cluster.metadata.Layout;
 import dev.ebb.runtime.graph.Edge;
 import dev.ebb.runtime.graph.StageGraph;
+import dev.ebb.runtime.redrive.RedriveHeader;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;

@@ -4,6 +4,8 @@ import dev.ebb.api.Message;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.cluster.metadata.Layout;
+import dev.ebb.runtime.redrive.FailedTimer;
+import dev.ebb.runtime.redrive.RedriveHeader;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.stream.Collectors;

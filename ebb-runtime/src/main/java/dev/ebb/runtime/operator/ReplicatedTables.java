@@ -3,6 +3,8 @@ package dev.ebb.runtime.operator;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
+import dev.ebb.runtime.redrive.DeadLetterStates;
+import dev.ebb.runtime.redrive.LargeDeadLetters;
 
 /** The tables whose entries belong to no key, so that every new shard of a chain needs them. */
 public final class ReplicatedTables {

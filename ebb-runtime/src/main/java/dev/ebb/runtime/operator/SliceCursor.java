@@ -3,9 +3,11 @@ package dev.ebb.runtime.operator;
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.runtime.eventtime.SendTime;
+import dev.ebb.runtime.handoff.HandoffHeader;
+import dev.ebb.runtime.handoff.HandoffRun;
 import org.jspecify.annotations.Nullable;
 
-/** The position of the next handoff in what a {@link SliceWriter} wrote. */
+/** The position of the next handoff in what a {@code SliceWriter} wrote. */
 public final class SliceCursor {
   /** The entries after {@link #run}, each after its length. */
   final Decoder entries = new Decoder(Bytes.EMPTY);

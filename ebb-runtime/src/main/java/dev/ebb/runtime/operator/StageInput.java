@@ -1,6 +1,7 @@
 package dev.ebb.runtime.operator;
 
 import dev.ebb.api.Stage;
+import dev.ebb.runtime.call.RecordPositions;
 import dev.ebb.runtime.graph.Edge;
 import java.util.Optional;
 import java.util.stream.IntStream;

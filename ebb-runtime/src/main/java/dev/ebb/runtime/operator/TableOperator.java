@@ -9,6 +9,7 @@ import dev.ebb.api.codec.Encoder;
 import dev.ebb.cluster.control.RowRequest;
 import dev.ebb.runtime.graph.Edge;
 import dev.ebb.runtime.graph.StageHistories;
+import dev.ebb.runtime.handoff.HandoffHeader;
 import dev.ebb.runtime.keyed.TaskValue;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -1,6 +1,7 @@
 package dev.ebb.runtime.operator;
 
 import dev.ebb.api.Stage;
+import dev.ebb.runtime.call.RecordPositions;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 
 /**

@@ -13,8 +13,8 @@ interface WatermarkSource {
 
   /** Notes that the stage has got records since the last update. */
   default void offerRecords() {}
-  /** Returns what the stage's readers learn of {@code current}. */
 
+  /** Returns what the stage's readers learn of {@code current}. */
   default Watermark createReport(Watermark current) {
     return current;
   }

@@ -20,6 +20,7 @@ import dev.ebb.api.state.ValueState;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.runtime.graph.Topology;
 import dev.ebb.runtime.keyed.TaskStates;
+import dev.ebb.runtime.output.ChainOutput;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

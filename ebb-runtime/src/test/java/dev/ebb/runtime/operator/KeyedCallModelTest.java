@@ -15,6 +15,7 @@ import dev.ebb.runtime.graph.Topology;
 import dev.ebb.runtime.keyed.ColdStates;
 import dev.ebb.runtime.keyed.RandomCall;
 import dev.ebb.runtime.keyed.StateModel;
+import dev.ebb.runtime.output.ChainOutput;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;

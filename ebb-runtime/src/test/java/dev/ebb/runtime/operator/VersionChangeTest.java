@@ -16,6 +16,7 @@ import dev.ebb.cluster.metadata.ShardCounts;
 import dev.ebb.runtime.graph.Topology;
 import dev.ebb.runtime.keyed.ShardSelector;
 import dev.ebb.runtime.keyed.TaskStates;
+import dev.ebb.runtime.output.ChainOutput;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -1,10 +1,10 @@
 package dev.ebb.worker.changelog;
 
 import dev.ebb.api.codec.Encoder;
+import dev.ebb.runtime.handoff.HandoffBuffer;
 import dev.ebb.runtime.keyed.TaskState;
-import dev.ebb.runtime.operator.ChainOutput;
 import dev.ebb.runtime.operator.CombineBuffer;
-import dev.ebb.runtime.operator.HandoffBuffer;
+import dev.ebb.runtime.output.ChainOutput;
 import dev.ebb.worker.format.Block;
 import dev.ebb.worker.format.BlockChangelog;
 import dev.ebb.worker.format.TaskSnapshot;

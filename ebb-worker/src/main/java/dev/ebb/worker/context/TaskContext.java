@@ -2,8 +2,8 @@ package dev.ebb.worker.context;
 
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.io.EventLoop;
+import dev.ebb.runtime.call.CallGuard;
 import dev.ebb.runtime.keyed.TaskState;
-import dev.ebb.runtime.operator.CallGuard;
 import dev.ebb.state.TaskStore;
 import dev.ebb.worker.format.TaskSnapshot;
 import dev.ebb.worker.input.Inbox;

@@ -1,11 +1,11 @@
 package dev.ebb.worker.execution;
 
+import dev.ebb.runtime.call.CallGuard;
+import dev.ebb.runtime.call.SkippedCall;
 import dev.ebb.runtime.keyed.TaskState;
-import dev.ebb.runtime.operator.BoundedOutput;
-import dev.ebb.runtime.operator.CallGuard;
 import dev.ebb.runtime.operator.ChainExecutor;
 import dev.ebb.runtime.operator.ParsePrefix;
-import dev.ebb.runtime.operator.SkippedCall;
+import dev.ebb.runtime.output.BoundedOutput;
 import dev.ebb.state.StateUnavailableException;
 import dev.ebb.state.TaskStore;
 import dev.ebb.worker.changelog.ChangelogRecorder;

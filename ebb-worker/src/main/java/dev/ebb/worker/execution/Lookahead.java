@@ -1,9 +1,9 @@
 package dev.ebb.worker.execution;
 
 import dev.ebb.cluster.TaskId;
+import dev.ebb.runtime.call.CallGuard;
 import dev.ebb.runtime.graph.Topology;
 import dev.ebb.runtime.keyed.TaskState;
-import dev.ebb.runtime.operator.CallGuard;
 import dev.ebb.runtime.operator.ChainExecutor;
 import dev.ebb.runtime.operator.ReadAhead;
 import dev.ebb.worker.context.PipelineContext;

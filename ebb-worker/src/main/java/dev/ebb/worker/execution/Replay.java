@@ -1,9 +1,9 @@
 package dev.ebb.worker.execution;
 
 import dev.ebb.cluster.metadata.RecoveryOverride;
+import dev.ebb.runtime.call.SkippedCall;
 import dev.ebb.runtime.graph.Chain;
 import dev.ebb.runtime.graph.Topology;
-import dev.ebb.runtime.operator.SkippedCall;
 import dev.ebb.worker.context.Signal;
 import dev.ebb.worker.context.TaskContext;
 import dev.ebb.worker.context.TaskLifecycle;

@@ -1,7 +1,7 @@
 package dev.ebb.worker.execution;
 
 import dev.ebb.cluster.TaskId;
-import dev.ebb.runtime.operator.CallGuard;
+import dev.ebb.runtime.call.CallGuard;
 import dev.ebb.worker.context.TaskContext;
 import dev.ebb.worker.input.Inbox;
 import dev.ebb.worker.memory.BlockBudget;

@@ -8,8 +8,8 @@ import dev.ebb.cluster.control.RowRequest;
 import dev.ebb.cluster.io.VersionedCodec;
 import dev.ebb.runtime.eventtime.IngressStall;
 import dev.ebb.runtime.eventtime.compat.Stall;
+import dev.ebb.runtime.handoff.HandoffRun;
 import dev.ebb.runtime.operator.CallResults;
-import dev.ebb.runtime.operator.HandoffRun;
 import dev.ebb.runtime.watermark.LinkWatermark;
 import dev.ebb.worker.input.BlockCompactor;
 import dev.ebb.worker.topic.ProducerBatch;
@@ -49,7 +49,7 @@ public sealed interface Input {
   }
 
   /**
-   * Records from another task, as a {@link dev.ebb.runtime.operator.SliceWriter} wrote them. A
+   * Records from another task, as a {@link dev.ebb.runtime.handoff.SliceWriter} wrote them. A
    * replay of the source produces the same slices, so {@code sequence} counts the channel's slices
    * and not its records.
    *

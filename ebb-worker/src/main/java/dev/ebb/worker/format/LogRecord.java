@@ -2,7 +2,7 @@ package dev.ebb.worker.format;
 
 import dev.ebb.api.compat.Revision;
 import dev.ebb.api.compat.Since;
-import dev.ebb.runtime.operator.SkippedCall;
+import dev.ebb.runtime.call.SkippedCall;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -5,7 +5,7 @@ import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.io.Network;
-import dev.ebb.runtime.operator.HandoffRun;
+import dev.ebb.runtime.handoff.HandoffRun;
 import dev.ebb.runtime.packing.DeltaColumn;
 import dev.ebb.runtime.packing.NumberColumn;
 import dev.ebb.runtime.packing.Padding;

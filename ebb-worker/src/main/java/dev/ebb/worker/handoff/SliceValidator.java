@@ -4,8 +4,8 @@ import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.DecodingException;
 import dev.ebb.cluster.metadata.Layout;
-import dev.ebb.runtime.operator.HandoffHeader;
-import dev.ebb.runtime.operator.HandoffRun;
+import dev.ebb.runtime.handoff.HandoffHeader;
+import dev.ebb.runtime.handoff.HandoffRun;
 import dev.ebb.worker.format.Input;
 import dev.ebb.worker.output.Outbox;
 

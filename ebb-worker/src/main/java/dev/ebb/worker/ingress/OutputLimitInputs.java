@@ -1,6 +1,6 @@
 package dev.ebb.worker.ingress;
 
-import dev.ebb.runtime.operator.BoundedOutput;
+import dev.ebb.runtime.output.BoundedOutput;
 import dev.ebb.worker.format.Input;
 import dev.ebb.worker.input.ControlInputSource;
 import dev.ebb.worker.input.InputSpill;

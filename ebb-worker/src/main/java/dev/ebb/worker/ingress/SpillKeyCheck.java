@@ -1,8 +1,8 @@
 package dev.ebb.worker.ingress;
 
+import dev.ebb.runtime.call.CallGuard;
 import dev.ebb.runtime.graph.Speculation;
 import dev.ebb.runtime.graph.Topology;
-import dev.ebb.runtime.operator.CallGuard;
 import dev.ebb.runtime.operator.ChainExecutor;
 import dev.ebb.runtime.operator.FirstKeyCheck;
 import dev.ebb.worker.context.TaskContext;

@@ -3,7 +3,7 @@ package dev.ebb.worker.memory;
 import dev.ebb.runtime.async.CallBudget;
 import dev.ebb.runtime.keyed.StateLimits;
 import dev.ebb.runtime.keyed.StateNameBudget;
-import dev.ebb.runtime.operator.BoundedOutput;
+import dev.ebb.runtime.output.BoundedOutput;
 
 /** Divides a worker's heap budget for queued records and producers among its tasks. */
 public final class BufferLimits {

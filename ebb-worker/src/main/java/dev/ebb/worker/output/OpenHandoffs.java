@@ -1,8 +1,8 @@
 package dev.ebb.worker.output;
 
 import dev.ebb.api.codec.Encoder;
-import dev.ebb.runtime.operator.HandoffBuffer;
-import dev.ebb.runtime.operator.SliceWriter;
+import dev.ebb.runtime.handoff.HandoffBuffer;
+import dev.ebb.runtime.handoff.SliceWriter;
 import java.util.Deque;
 import java.util.concurrent.LinkedBlockingDeque;
 import org.jspecify.annotations.Nullable;

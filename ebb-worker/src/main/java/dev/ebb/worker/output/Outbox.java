@@ -3,7 +3,7 @@ package dev.ebb.worker.output;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.metadata.Layout;
-import dev.ebb.runtime.operator.HandoffBuffer;
+import dev.ebb.runtime.handoff.HandoffBuffer;
 import dev.ebb.worker.format.Block;
 import dev.ebb.worker.format.Input;
 import dev.ebb.worker.format.TaskSnapshot;

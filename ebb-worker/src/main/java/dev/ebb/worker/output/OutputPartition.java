@@ -45,7 +45,7 @@ public final class OutputPartition {
    */
   public record RetentionLimits(long minTimeMs, long maxBytes, long unreadOffset) {}
 
-  /** A record as {@link dev.ebb.runtime.operator.ChainOutput#appendMessage} took it, and when. */
+  /** A record as {@link dev.ebb.runtime.output.ChainOutput#appendMessage} took it, and when. */
   public record StoredRecord(long blockTimeMs, Bytes content) {
     public int selectShard(int shardCount) {
       var decoder = new Decoder(content);

@@ -2,7 +2,7 @@ package dev.ebb.worker.scheduler;
 
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.io.EventLoop;
-import dev.ebb.runtime.operator.CallGuard;
+import dev.ebb.runtime.call.CallGuard;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;

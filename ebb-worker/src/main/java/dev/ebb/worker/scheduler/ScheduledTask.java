@@ -1,7 +1,7 @@
 package dev.ebb.worker.scheduler;
 
 import dev.ebb.cluster.TaskId;
-import dev.ebb.runtime.operator.CallGuard;
+import dev.ebb.runtime.call.CallGuard;
 import java.util.function.BooleanSupplier;
 
 /** What the scheduler needs of a task, to choose its turns and to run them on any core. */

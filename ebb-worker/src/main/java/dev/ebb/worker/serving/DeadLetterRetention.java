@@ -1,9 +1,9 @@
 package dev.ebb.worker.serving;
 
 import dev.ebb.api.Message;
-import dev.ebb.runtime.operator.DeadLetterState;
-import dev.ebb.runtime.operator.DeadLetterStates;
-import dev.ebb.runtime.operator.RedriveHeader;
+import dev.ebb.runtime.redrive.DeadLetterState;
+import dev.ebb.runtime.redrive.DeadLetterStates;
+import dev.ebb.runtime.redrive.RedriveHeader;
 import dev.ebb.worker.output.OutputPartition;
 import java.util.Map;
 import java.util.WeakHashMap;

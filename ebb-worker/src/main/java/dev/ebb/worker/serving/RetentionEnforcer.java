@@ -7,7 +7,7 @@ import dev.ebb.cluster.catalog.TopicSettings;
 import dev.ebb.cluster.control.ControlPlane;
 import dev.ebb.cluster.io.AlignedTimer;
 import dev.ebb.cluster.io.EventLoop;
-import dev.ebb.runtime.operator.DeadLetterStates;
+import dev.ebb.runtime.redrive.DeadLetterStates;
 import dev.ebb.state.StateUnavailableException;
 import dev.ebb.worker.output.OutputPartition;
 import dev.ebb.worker.task.Task;

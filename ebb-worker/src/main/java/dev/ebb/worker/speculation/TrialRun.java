@@ -1,6 +1,6 @@
 package dev.ebb.worker.speculation;
 
-import dev.ebb.runtime.operator.UserCode;
+import dev.ebb.runtime.call.UserCode;
 import dev.ebb.state.TaskStore;
 import java.util.Arrays;
 import java.util.function.Supplier;

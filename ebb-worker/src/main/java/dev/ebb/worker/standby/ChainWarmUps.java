@@ -4,7 +4,7 @@ import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.background.BackgroundJob;
 import dev.ebb.cluster.background.BackgroundScheduler.Priority;
 import dev.ebb.cluster.io.EventLoop;
-import dev.ebb.runtime.operator.UserCode;
+import dev.ebb.runtime.call.UserCode;
 import dev.ebb.state.TaskStore;
 import dev.ebb.worker.context.PipelineContext;
 import dev.ebb.worker.context.WorkerResources;

@@ -1,7 +1,7 @@
 package dev.ebb.worker.topic;
 
 import dev.ebb.api.codec.Bytes;
-import dev.ebb.runtime.operator.RedriveHeader;
+import dev.ebb.runtime.redrive.RedriveHeader;
 import java.util.List;
 
 /** Dead letters that an operator gives up, so that retention can delete them. */

@@ -6,7 +6,7 @@ import dev.ebb.cluster.io.EventLoop;
 import dev.ebb.cluster.trace.TaskDiagnostics;
 import dev.ebb.cluster.trace.Trace;
 import dev.ebb.cluster.trace.WaitKind;
-import dev.ebb.runtime.operator.KeySamples;
+import dev.ebb.runtime.call.KeySamples;
 import dev.ebb.worker.format.Block;
 import dev.ebb.worker.format.Input;
 import dev.ebb.worker.topic.TimestampRange;

@@ -11,6 +11,7 @@ import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.control.RowRequest;
+import dev.ebb.runtime.handoff.HandoffHeader;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;

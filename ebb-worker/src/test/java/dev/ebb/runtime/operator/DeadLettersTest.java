@@ -16,6 +16,7 @@ import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
 import dev.ebb.api.state.ValueState;
 import dev.ebb.cluster.control.ErrorTypes;
+import dev.ebb.runtime.redrive.RedriveHeader;
 import org.junit.jupiter.api.Test;
 
 /** A failed record becomes one storable dead letter, whatever it and its exception do. */

@@ -12,6 +12,8 @@ import dev.ebb.api.codec.Encoder;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.metadata.ShardCounts;
 import dev.ebb.runtime.graph.Topology;
+import dev.ebb.runtime.handoff.HandoffRun;
+import dev.ebb.runtime.handoff.SliceWriter;
 import dev.ebb.worker.format.Input;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -8,6 +8,8 @@ import dev.ebb.api.Message;
 import dev.ebb.api.Pipeline;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.cluster.TaskId;
+import dev.ebb.runtime.redrive.LargeDeadLetters;
+import dev.ebb.runtime.redrive.RedriveHeader;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;

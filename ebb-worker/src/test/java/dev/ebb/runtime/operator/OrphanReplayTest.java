@@ -7,6 +7,7 @@ import dev.ebb.api.KeyType;
 import dev.ebb.api.Pipeline;
 import dev.ebb.api.Stream;
 import dev.ebb.cluster.TaskId;
+import dev.ebb.runtime.redrive.RedriveHeader;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;

@@ -12,6 +12,7 @@ import dev.ebb.api.codec.Codecs;
 import dev.ebb.cluster.metadata.Layout;
 import dev.ebb.cluster.metadata.ShardCounts;
 import dev.ebb.runtime.graph.Topology;
+import dev.ebb.runtime.redrive.RedriveHeader;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;

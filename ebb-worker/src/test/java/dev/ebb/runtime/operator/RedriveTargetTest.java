@@ -11,6 +11,7 @@ import dev.ebb.api.codec.Codecs;
 import dev.ebb.cluster.metadata.Layout;
 import dev.ebb.cluster.metadata.ShardCounts;
 import dev.ebb.runtime.graph.Topology;
+import dev.ebb.runtime.redrive.RedriveHeader;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -19,6 +19,7 @@ import dev.ebb.api.codec.Encoder;
 import dev.ebb.api.state.ValueState;
 import dev.ebb.cluster.TaskId;
 import dev.ebb.cluster.metadata.FailedRecord;
+import dev.ebb.runtime.call.Call;
 import dev.ebb.runtime.graph.Topology;
 import dev.ebb.worker.format.Input;
 import dev.ebb.worker.topic.ProducerBatch;

@@ -10,6 +10,7 @@ import dev.ebb.api.KeyedContext;
 import dev.ebb.api.Pipeline;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.state.ValueState;
+import dev.ebb.runtime.call.CallGuard;
 import dev.ebb.runtime.graph.Speculation;
 import dev.ebb.state.StateUnavailableException;
 import java.util.ArrayList;

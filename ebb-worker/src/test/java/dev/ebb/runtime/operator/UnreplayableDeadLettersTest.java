@@ -12,6 +12,8 @@ import dev.ebb.api.codec.Codecs;
 import dev.ebb.cluster.metadata.Layout;
 import dev.ebb.cluster.metadata.ShardCounts;
 import dev.ebb.runtime.graph.Topology;
+import dev.ebb.runtime.redrive.FailedTimer;
+import dev.ebb.runtime.redrive.RedriveHeader;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeSet;

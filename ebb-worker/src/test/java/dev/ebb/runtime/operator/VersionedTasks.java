@@ -12,6 +12,7 @@ import dev.ebb.deploy.LayoutComparison;
 import dev.ebb.runtime.graph.Topology;
 import dev.ebb.runtime.keyed.TaskState;
 import dev.ebb.runtime.keyed.TaskStates;
+import dev.ebb.runtime.output.ChainOutput;
 import dev.ebb.runtime.schema.Change;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

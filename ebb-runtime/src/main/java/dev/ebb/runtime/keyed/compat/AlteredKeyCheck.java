@@ -5,10 +5,10 @@ import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Schema;
 import dev.ebb.cluster.metadata.Layout;
+import dev.ebb.runtime.call.UserCode;
 import dev.ebb.runtime.keyed.KeyCodecs;
 import dev.ebb.runtime.keyed.ShardSelector;
 import dev.ebb.runtime.keyed.TaskState;
-import dev.ebb.runtime.operator.UserCode;
 import dev.ebb.runtime.schema.ValueMutations;
 import org.jspecify.annotations.Nullable;
 

@@ -10,7 +10,7 @@ import dev.ebb.api.codec.Schema.RecordOf;
 import dev.ebb.api.codec.Schema.UnionOf;
 import dev.ebb.api.compat.DocumentOutline;
 import dev.ebb.api.compat.DocumentOutline.Part;
-import dev.ebb.runtime.operator.RedriveHeader;
+import dev.ebb.runtime.redrive.RedriveHeader;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;

@@ -1,4 +1,4 @@
-package dev.ebb.runtime.operator;
+package dev.ebb.runtime.call;
 
 import dev.ebb.cluster.metadata.FailedRecord;
 import java.util.ArrayList;
@@ -110,7 +110,7 @@ public final class CallGuard {
     site = null;
   }
 
-  void recordAbort() {
+  public void recordAbort() {
     abortCount++;
   }
 
@@ -168,12 +168,12 @@ public final class CallGuard {
   }
 
   /** Returns whether {@code cause} stands for a decision to skip its call. */
-  static boolean isSkip(Throwable cause) {
+  public static boolean isSkip(Throwable cause) {
     return cause instanceof SkipException;
   }
 
   /** Returns whether the dead letter for {@code cause} must not run its record's code. */
-  static boolean hasDeadLetterFailed(Throwable cause) {
+  public static boolean hasDeadLetterFailed(Throwable cause) {
     return cause instanceof SkipException && cause.toString().endsWith(DEAD_LETTER_FAILURE);
   }
 
@@ -191,21 +191,21 @@ public final class CallGuard {
   }
 
   @SuppressWarnings("ReferenceEquality")
-  void enterSite(CallSite next) {
+  public void enterSite(CallSite next) {
     if (site != next) {
       site = next; // The store costs a write barrier.
     }
   }
 
-  @Nullable CallSite getSite() {
+  public @Nullable CallSite getSite() {
     return site;
   }
 
-  boolean hasSkips() {
+  public boolean hasSkips() {
     return hasSkips;
   }
 
-  void checkCall(CallSite caller, boolean isSpeculative) {
+  public void checkCall(CallSite caller, boolean isSpeculative) {
     if (isSpeculative) {
       throw new SkipException("speculation could run a record that must be skipped");
     }
@@ -237,7 +237,7 @@ public final class CallGuard {
    * A call that succeeded before can overflow in its replay, since code that is not compiled yet
    * needs more stack. Any other call is skipped when it is retried.
    */
-  void retryCall(CallSite caller, StackOverflowError overflow, Runnable retry) {
+  public void retryCall(CallSite caller, StackOverflowError overflow, Runnable retry) {
     if (isRetrying) {
       throw overflow;
     }

@@ -1,4 +1,4 @@
-package dev.ebb.runtime.operator;
+package dev.ebb.runtime.call;
 
 import dev.ebb.api.codec.Bytes;
 import java.util.Objects;
@@ -42,7 +42,7 @@ public final class UserCode {
   }
 
   /** Like {@link #tryCall}, and returns whether {@code action} has returned normally. */
-  static boolean tryRun(Runnable action) {
+  public static boolean tryRun(Runnable action) {
     return tryCall(
             () -> {
               action.run();
@@ -57,7 +57,7 @@ public final class UserCode {
   }
 
   /** Returns an exception without a stack trace, whose whole text is {@code text}. */
-  static Throwable createFailure(String text, @Nullable Throwable cause) {
+  public static Throwable createFailure(String text, @Nullable Throwable cause) {
     return new FailureCopy(text, cause);
   }
 
@@ -78,7 +78,7 @@ public final class UserCode {
   }
 
   /** Returns the {@linkplain #truncateText truncated} text of {@code value}, or else its class. */
-  static String describeObject(Object value, int maxLength) {
+  public static String describeObject(Object value, int maxLength) {
     return truncateText(tryCall(value::toString).orElse(value.getClass().getName()), maxLength);
   }
 

@@ -1,4 +1,4 @@
-package dev.ebb.runtime.operator;
+package dev.ebb.runtime.handoff;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;

@@ -1,4 +1,4 @@
-package dev.ebb.runtime.operator;
+package dev.ebb.runtime.call;
 
 /**
  * The logged decision to turn a call's record into a dead letter.

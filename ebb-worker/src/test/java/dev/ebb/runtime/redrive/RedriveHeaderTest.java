@@ -1,4 +1,4 @@
-package dev.ebb.runtime.operator;
+package dev.ebb.runtime.redrive;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,10 +1,10 @@
-package dev.ebb.runtime.operator;
+package dev.ebb.runtime.call;
 
 import dev.ebb.api.Pipeline;
 
 /** Stops the task of a stage that must not drop a record. See {@link Pipeline#stopOnException}. */
 public final class StageFailedError extends Error {
-  StageFailedError(Throwable thrown) {
+  public StageFailedError(Throwable thrown) {
     Throwable failure = UserCode.copyFailure(thrown);
     super("threw " + failure + ", and the pipeline stops on exceptions", failure);
     setStackTrace(failure.getStackTrace());

@@ -1,4 +1,4 @@
-package dev.ebb.runtime.operator;
+package dev.ebb.runtime.handoff;
 
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
@@ -17,26 +17,26 @@ public final class HandoffHeader {
 
   private HandoffHeader() {}
 
-  static int ofRecord(int linkIndex) {
+  public static int ofRecord(int linkIndex) {
     return 2 * linkIndex; // The lowest bit is unused. Stored dead letters have this form.
   }
 
-  /** Returns the {@code header} of a record that its {@link RecordOrigin} follows. */
-  static int addOrigin(int header) {
+  /** Returns the {@code header} of a record that its {@code RecordOrigin} follows. */
+  public static int addOrigin(int header) {
     return header | ORIGIN_FLAG;
   }
 
-  static boolean hasOrigin(long header) {
+  public static boolean hasOrigin(long header) {
     return (header & ORIGIN_FLAG) != 0;
   }
 
   /** Returns the {@code header} of a record that its {@link SendTime} precedes. */
-  static int addSendTime(int header) {
+  public static int addSendTime(int header) {
     return header | SEND_TIME_FLAG;
   }
 
   /** Appends {@code header}, and {@code sendTime} if there is one. */
-  static void writeHeader(int header, @Nullable SendTime sendTime, Encoder handoff) {
+  public static void writeHeader(int header, @Nullable SendTime sendTime, Encoder handoff) {
     if (sendTime == null) {
       handoff.writeVarLong(header);
     } else {
@@ -46,7 +46,7 @@ public final class HandoffHeader {
   }
 
   /** Reads the send time that follows {@code header}, or returns null if there is none. */
-  static @Nullable SendTime readSendTime(long header, Decoder handoff) {
+  public static @Nullable SendTime readSendTime(long header, Decoder handoff) {
     return (header & SEND_TIME_FLAG) == 0 ? null : SendTime.decode(handoff);
   }
 
@@ -55,25 +55,25 @@ public final class HandoffHeader {
     return ofRecord(linkIndex) | RUN_FLAG;
   }
 
-  static boolean isRun(long header) {
+  public static boolean isRun(long header) {
     return (header & RUN_FLAG) != 0;
   }
 
   /** Precedes a {@link CopyLoad.EndOfRows}. */
-  static int ofEndOfRows(int linkIndex) {
+  public static int ofEndOfRows(int linkIndex) {
     return ofRecord(linkIndex) | END_OF_ROWS_FLAG;
   }
 
-  static boolean isEndOfRows(long header) {
+  public static boolean isEndOfRows(long header) {
     return (header & END_OF_ROWS_FLAG) != 0;
   }
 
   /** Precedes a dead letter that a task passes to another of the link's target chain. */
-  static int ofDeadLetter(int linkIndex) {
+  public static int ofDeadLetter(int linkIndex) {
     return ofRecord(linkIndex) | DEAD_LETTER_FLAG;
   }
 
-  static boolean isDeadLetter(long header) {
+  public static boolean isDeadLetter(long header) {
     return (header & DEAD_LETTER_FLAG) != 0;
   }
 

@@ -1,4 +1,4 @@
-package dev.ebb.runtime.operator;
+package dev.ebb.runtime.redrive;
 
 import dev.ebb.api.Message;
 import dev.ebb.api.codec.Bytes;
@@ -10,16 +10,16 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The dead letter of a timer: its key's text, and its time in the first header. */
-record FailedTimer(Message message) {
+public record FailedTimer(Message message) {
   /** The {@link RedriveHeader#input} of a timer. Those of records have a name in quotes. */
-  static final String INPUT = "timer";
+  public static final String INPUT = "timer";
 
   /** The input of a timer of {@link dev.ebb.api.KeyedContext#setProcessingTimeTimer}. */
-  static final String PROCESSING_TIME_INPUT = "processing-time timer";
+  public static final String PROCESSING_TIME_INPUT = "processing-time timer";
 
   private static final String TIME_HEADER = "timer";
 
-  static FailedTimer create(String keyText, long timeMs) {
+  public static FailedTimer create(String keyText, long timeMs) {
     return new FailedTimer(
         new Message(Bytes.encodeUtf8(keyText), null)
             .withHeader(TIME_HEADER, Long.toString(timeMs)));
@@ -40,24 +40,24 @@ record FailedTimer(Message message) {
         createHeader(RedriveHeader.Id.hashContent(deadLetter), stageName, INPUT, null));
   }
 
-  static RedriveHeader createHeader(
+  public static RedriveHeader createHeader(
       RedriveHeader.Id id, String stageName, String input, @Nullable Bytes key) {
     return new RedriveHeader(
         id, stageName, input, key, null, /* headerCount= */ 1, null, /* isTopic= */ false);
   }
 
-  static boolean isTimer(RedriveHeader header) {
+  public static boolean isTimer(RedriveHeader header) {
     return header.input().equals(INPUT) || header.input().equals(PROCESSING_TIME_INPUT);
   }
 
-  String getKeyText() {
+  public String getKeyText() {
     return Objects.requireNonNull(message.key()).decodeUtf8();
   }
 
   /**
    * Throws unless the result of {@link #parseKey}, whose text is {@code parsedText}, is its key.
    */
-  void requireKeyText(String parsedText) {
+  public void requireKeyText(String parsedText) {
     if (!parsedText.equals(getKeyText())) {
       throw new IllegalStateException(
           "an earlier release stored only the text of this timer's key, which is not the key"
@@ -65,12 +65,12 @@ record FailedTimer(Message message) {
     }
   }
 
-  long getTimeMs() {
+  public long getTimeMs() {
     return Long.parseLong(
         Objects.requireNonNull(message.headers().getFirst().value()).decodeUtf8());
   }
 
-  Object parseKey(Codec<?> keyCodec) {
+  public Object parseKey(Codec<?> keyCodec) {
     return KeyText.parseKey(keyCodec, getKeyText());
   }
 }

@@ -1,4 +1,4 @@
-package dev.ebb.runtime.operator;
+package dev.ebb.runtime.handoff;
 
 import dev.ebb.api.codec.Encoder;
 import java.util.ArrayList;
@@ -99,12 +99,12 @@ public final class HandoffBuffer {
   }
 
   /** Returns the size of all records, which have nothing between them. */
-  int getSizeBytes() {
+  public int getSizeBytes() {
     return offsets[recordCount];
   }
 
   /** Returns the records' array, in which eight bytes follow the last. */
-  byte[] getArray() {
+  public byte[] getArray() {
     beginRecord().extend(Long.BYTES);
     return records.getArray();
   }
@@ -117,7 +117,7 @@ public final class HandoffBuffer {
     return groupIndexes[index];
   }
 
-  @Nullable HandoffForm findForm(int index) {
+  public @Nullable HandoffForm findForm(int index) {
     return groups.get(groupIndexes[index]).form;
   }
 
@@ -125,12 +125,12 @@ public final class HandoffBuffer {
     return offsets[index];
   }
 
-  int getLength(int index) {
+  public int getLength(int index) {
     return offsets[index + 1] - offsets[index];
   }
 
   /** Replaces the content of {@code output} by the usual encoding of a handoff, and returns it. */
-  Encoder encodeHandoff(int index, Encoder output) {
+  public Encoder encodeHandoff(int index, Encoder output) {
     output.clear();
     HandoffForm form = findForm(index);
     if (form == null) {

@@ -1,6 +1,7 @@
-package dev.ebb.runtime.operator;
+package dev.ebb.runtime.output;
 
 import dev.ebb.api.codec.Encoder;
+import dev.ebb.runtime.handoff.HandoffBuffer;
 
 /** Takes the encoded records that leave a chain. The encoders are reused after each call. */
 public interface ChainOutput {
@@ -14,7 +15,7 @@ public interface ChainOutput {
         public void appendMessage(String topic, long timestampMs, Encoder message) {}
       };
 
-  /** Hands {@code record} to another task, whose {@link ChainExecutor#offerHandoff} reads it. */
+  /** Hands {@code record} to another task, whose {@code ChainExecutor#offerHandoff} reads it. */
   void appendHandoff(int targetChain, int targetShard, Encoder record);
 
   /** Does {@link #appendHandoff} for each of {@code handoffs}, which are one group. */

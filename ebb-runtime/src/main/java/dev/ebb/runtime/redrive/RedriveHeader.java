@@ -1,4 +1,4 @@
-package dev.ebb.runtime.operator;
+package dev.ebb.runtime.redrive;
 
 import dev.ebb.api.KeyType;
 import dev.ebb.api.Message;
@@ -10,6 +10,7 @@ import dev.ebb.api.codec.Encoder;
 import dev.ebb.api.codec.Schema;
 import dev.ebb.api.compat.LegacyForm;
 import dev.ebb.cluster.io.VersionedCodec;
+import dev.ebb.runtime.call.UserCode;
 import dev.ebb.runtime.keyed.ShardSelector;
 import dev.ebb.runtime.schema.compat.StoredOutline;
 import java.util.ArrayList;
@@ -152,7 +153,7 @@ public record RedriveHeader(
   }
 
   /** Decodes {@code key}, which must be present. */
-  Object decodeKey(Codec<Object> keyCodec) {
+  public Object decodeKey(Codec<Object> keyCodec) {
     var decoder = new Decoder(Objects.requireNonNull(key));
     return hasLegacyForm
         ? LegacyForm.call(() -> keyCodec.decode(decoder))
@@ -198,7 +199,7 @@ public record RedriveHeader(
     return withRecord(newId, key);
   }
 
-  RedriveHeader withRecord(Id newId, @Nullable Bytes newKey) {
+  public RedriveHeader withRecord(Id newId, @Nullable Bytes newKey) {
     return new RedriveHeader(
         newId,
         stage,

@@ -1,4 +1,4 @@
-package dev.ebb.runtime.operator;
+package dev.ebb.runtime.call;
 
 import dev.ebb.api.Message;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +14,7 @@ public record Call(String stageName, @Nullable String keyText, long position, bo
   static final int MAX_KEY_LENGTH = 200;
 
   /** Describes the call of {@code site} on the {@code record} at {@code recordPosition}. */
-  static Call create(
+  public static Call create(
       CallSite site,
       String stageName,
       @Nullable String keyText,

@@ -1,4 +1,4 @@
-package dev.ebb.runtime.operator;
+package dev.ebb.runtime.handoff;
 
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.CellLayout;
@@ -35,7 +35,7 @@ public final class HandoffRun {
    * @param likelyLayout spares parsing an equal one
    * @throws DecodingException if {@code entry} is malformed before its columns
    */
-  HandoffRun(Bytes entry, @Nullable CellLayout likelyLayout) {
+  public HandoffRun(Bytes entry, @Nullable CellLayout likelyLayout) {
     var decoder = new Decoder(entry);
     long header = decoder.readVarLong();
     SendTime sendTime = HandoffHeader.readSendTime(header, decoder);
@@ -84,19 +84,19 @@ public final class HandoffRun {
     ColumnPacker.packRows(form.layout(), array, rowOffsets, rowCount, cellBytes, output);
   }
 
-  HandoffForm getForm() {
+  public HandoffForm getForm() {
     return form;
   }
 
-  int getNextIndex() {
+  public int getNextIndex() {
     return nextIndex;
   }
 
-  int countRemaining() {
+  public int countRemaining() {
     return recordCount - nextIndex;
   }
 
-  void skipRecords(int count) {
+  public void skipRecords(int count) {
     nextIndex += count;
   }
 
@@ -105,7 +105,7 @@ public final class HandoffRun {
    *
    * @throws DecodingException if the columns are malformed
    */
-  CellBuffer openRows() {
+  public CellBuffer openRows() {
     CellBuffer buffer = CellBuffer.reopen(bufferKey);
     if (buffer.getCells().getSize() == 0) {
       ColumnUnpacker.unpackRows(form.layout(), new Decoder(packedRows), buffer.getCells());
@@ -114,7 +114,7 @@ public final class HandoffRun {
   }
 
   /** Returns the next handoff in its usual encoding, and moves past it. */
-  Bytes takeEncoded(CellBuffer rows) {
+  public Bytes takeEncoded(CellBuffer rows) {
     var handoff = new Encoder();
     form.encodeHandoff(
         rows.getCells().getArray(), nextIndex++ * form.layout().getRowBytes(), handoff);

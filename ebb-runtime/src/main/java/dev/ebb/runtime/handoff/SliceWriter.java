@@ -1,4 +1,4 @@
-package dev.ebb.runtime.operator;
+package dev.ebb.runtime.handoff;
 
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.CellLayout;

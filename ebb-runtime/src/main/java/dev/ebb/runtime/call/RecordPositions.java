@@ -1,4 +1,4 @@
-package dev.ebb.runtime.operator;
+package dev.ebb.runtime.call;
 
 /**
  * Names records by their origin, so that a retry repeats the name in whichever block it runs. An

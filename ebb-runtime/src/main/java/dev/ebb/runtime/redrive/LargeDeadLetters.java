@@ -1,4 +1,4 @@
-package dev.ebb.runtime.operator;
+package dev.ebb.runtime.redrive;
 
 import dev.ebb.api.Message;
 import dev.ebb.api.codec.Bytes;
@@ -14,11 +14,11 @@ import java.util.Objects;
  * Keeps the dead letters that are too large for their topic in the task's store, until they are
  * replayed or discarded. The topic has an excerpt with the same id.
  */
-final class LargeDeadLetters {
-  static final String TABLE_NAME = "large-dead-letters/";
+public final class LargeDeadLetters {
+  public static final String TABLE_NAME = "large-dead-letters/";
 
   /** The {@link RedriveHeader#input} of an excerpt. */
-  static final String INPUT = "large dead letter";
+  public static final String INPUT = "large dead letter";
 
   private static final int CHUNK_BYTES = 4 << 20;
   private static final int CHUNK_COUNT_INDEX = -1;
@@ -31,17 +31,17 @@ final class LargeDeadLetters {
   /** What {@link #expandExcerpt} has so far, so that a wait for the store does not restart it. */
   private final List<byte[]> loadedChunks = new ArrayList<>();
 
-  LargeDeadLetters(TaskState state) {
+  public LargeDeadLetters(TaskState state) {
     this.state = state;
   }
 
   /** {@code encoded} is a dead letter in the form of {@link Message#CODEC}. */
-  void addDeadLetter(RedriveHeader.Id id, byte[] encoded) {
+  public void addDeadLetter(RedriveHeader.Id id, byte[] encoded) {
     unstoredContents.add(new Content(id, encoded));
   }
 
   /** Moves the added dead letters from the heap to the store. Call it between transactions. */
-  void storeDeadLetters() {
+  public void storeDeadLetters() {
     while (!unstoredContents.isEmpty()) {
       Content content = unstoredContents.removeFirst();
       int chunkCount = Math.ceilDiv(content.encoded.length, CHUNK_BYTES);
@@ -59,7 +59,7 @@ final class LargeDeadLetters {
    * Returns the stored dead letter with the id of {@code deadLetter}, or else that itself. Call it
    * again with the same argument after a {@link dev.ebb.state.StateUnavailableException}.
    */
-  Message expandExcerpt(Message deadLetter, RedriveHeader.Id id) {
+  public Message expandExcerpt(Message deadLetter, RedriveHeader.Id id) {
     int chunkCount = countChunks(id);
     if (chunkCount == 0) {
       return deadLetter;
@@ -74,7 +74,7 @@ final class LargeDeadLetters {
   }
 
   /** Changes nothing if a read misses. The caller must commit. */
-  void removeDeadLetter(RedriveHeader.Id id) {
+  public void removeDeadLetter(RedriveHeader.Id id) {
     int chunkCount = countChunks(id);
     for (int index = CHUNK_COUNT_INDEX; chunkCount > 0 && index < chunkCount; index++) {
       selectEntry(id, index).remove();

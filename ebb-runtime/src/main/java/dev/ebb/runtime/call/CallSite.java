@@ -1,10 +1,10 @@
-package dev.ebb.runtime.operator;
+package dev.ebb.runtime.call;
 
 import dev.ebb.api.Stage;
 import org.jspecify.annotations.Nullable;
 
 /** A point at which a chain calls user code, on one record after another. */
-interface CallSite {
+public interface CallSite {
   enum Kind {
     STAGE(0),
     ROUTER(1),
@@ -17,7 +17,7 @@ interface CallSite {
     }
 
     /** Returns the id of the site with a stage's or an edge's {@code index}. The log stores it. */
-    int getSiteId(int index) {
+    public int getSiteId(int index) {
       return index << 2 | tag;
     }
   }
@@ -37,7 +37,7 @@ interface CallSite {
   default @Nullable Object peekKey() {
     return null;
   }
-  /** Undoes the call in progress. */
 
+  /** Undoes the call in progress. */
   default void abortCall() {}
 }

@@ -1,8 +1,10 @@
-package dev.ebb.runtime.operator;
+package dev.ebb.runtime.output;
 
 import dev.ebb.api.Pipeline;
 import dev.ebb.api.codec.Encoder;
+import dev.ebb.runtime.handoff.HandoffBuffer;
 import dev.ebb.runtime.keyed.TaskState;
+import dev.ebb.runtime.redrive.LargeDeadLetters;
 import java.util.List;
 
 /**
@@ -18,7 +20,7 @@ public final class BoundedOutput implements ChainOutput {
   private final List<OutputQueue> queues;
   private final LargeDeadLetters largeDeadLetters;
 
-  BoundedOutput(TaskState state, ChainOutput output, int version) {
+  public BoundedOutput(TaskState state, ChainOutput output, int version) {
     records = new OutputQueue(state, "records", output, version);
     deadLetters = new OutputQueue(state, "dead-letters", output, version);
     queues = List.of(records, deadLetters);
@@ -46,35 +48,35 @@ public final class BoundedOutput implements ChainOutput {
         .appendMessage(topic, timestampMs, message);
   }
 
-  List<OutputQueue> getQueues() {
+  public List<OutputQueue> getQueues() {
     return queues;
   }
 
-  LargeDeadLetters getLargeDeadLetters() {
+  public LargeDeadLetters getLargeDeadLetters() {
     return largeDeadLetters;
   }
 
   /** See {@link OutputQueue#storeFullChunks}. */
-  void storeFullChunks() {
+  public void storeFullChunks() {
     records.storeFullChunks();
     deadLetters.storeFullChunks();
     largeDeadLetters.storeDeadLetters();
   }
 
-  boolean hasQueuedRecords() {
+  public boolean hasQueuedRecords() {
     return !records.isEmpty() || !deadLetters.isEmpty();
   }
 
   /** Returns what the current block has passed on, which its task holds until the block's end. */
-  long getBlockBytes() {
+  public long getBlockBytes() {
     return records.getBlockBytes() + deadLetters.getBlockBytes();
   }
 
-  int getMaxBlockBytes() {
+  public int getMaxBlockBytes() {
     return records.getMaxBlockBytes();
   }
 
-  int getBlockVersion() {
+  public int getBlockVersion() {
     return records.getBlockVersion();
   }
 }

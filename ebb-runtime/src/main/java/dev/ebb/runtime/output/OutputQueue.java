@@ -1,10 +1,11 @@
-package dev.ebb.runtime.operator;
+package dev.ebb.runtime.output;
 
 import dev.ebb.api.codec.Bytes;
 import dev.ebb.api.codec.Codec;
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.api.codec.Decoder;
 import dev.ebb.api.codec.Encoder;
+import dev.ebb.runtime.handoff.HandoffBuffer;
 import dev.ebb.runtime.keyed.TaskState;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,7 +14,7 @@ import java.util.List;
  * Bounds the bytes that leave a chain in one block, since the task holds those on the heap. Further
  * records wait in the store, in their order, and leave with later blocks that have no inputs.
  */
-final class OutputQueue implements ChainOutput {
+public final class OutputQueue implements ChainOutput {
   static final String TABLE_PREFIX = "output-queue/";
 
   private static final int CHUNK_BYTES = 256 << 10;
@@ -63,7 +64,7 @@ final class OutputQueue implements ChainOutput {
   }
 
   /** Reads what an earlier executor has left. Call it before any record is appended. */
-  void loadBounds() {
+  public void loadBounds() {
     if (state.getTableNames().contains(tableName)) {
       bounds = selectBounds().getOrDefault(BOUNDS_CODEC, EMPTY);
     }
@@ -71,7 +72,7 @@ final class OutputQueue implements ChainOutput {
   }
 
   /** Starts a block, all of whose records leave at once unless {@code isBlockBounded}. */
-  void beginBlock(boolean isBlockBounded) {
+  public void beginBlock(boolean isBlockBounded) {
     isBounded = isBlockBounded;
     isQueueing = !bounds.isEmpty();
     mustRelease = false;
@@ -80,7 +81,7 @@ final class OutputQueue implements ChainOutput {
   }
 
   /** Call it before each block's first record. */
-  void setMaxBlockBytes(int maxBytes) {
+  public void setMaxBlockBytes(int maxBytes) {
     maxBlockBytes = maxBytes;
   }
 
@@ -93,7 +94,7 @@ final class OutputQueue implements ChainOutput {
   }
 
   /** Lets the current block start with {@link #releaseRecords}. */
-  void requestRelease() {
+  public void requestRelease() {
     mustRelease = true;
   }
 
@@ -142,7 +143,7 @@ final class OutputQueue implements ChainOutput {
   }
 
   /** Passes on the oldest records, if requested. It can be repeated after a read has missed. */
-  void releaseRecords() {
+  public void releaseRecords() {
     if (!mustRelease) {
       return;
     }
@@ -176,7 +177,7 @@ final class OutputQueue implements ChainOutput {
   }
 
   /** Like {@link #storeFullChunks}, for all records. Call it at the end of each block. */
-  void storeAllChunks() {
+  public void storeAllChunks() {
     if (openChunk.getSize() > 0) {
       closeChunk();
     }

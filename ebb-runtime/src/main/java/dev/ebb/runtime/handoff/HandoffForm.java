@@ -1,4 +1,4 @@
-package dev.ebb.runtime.operator;
+package dev.ebb.runtime.handoff;
 
 import dev.ebb.api.codec.CellLayout;
 import dev.ebb.api.codec.Encoder;
@@ -14,7 +14,7 @@ public record HandoffForm(int linkIndex, @Nullable SendTime sendTime, CellLayout
   }
 
   /** Appends what precedes the record in the usual encoding. */
-  void encodePrefix(Encoder output) {
+  public void encodePrefix(Encoder output) {
     HandoffHeader.writeHeader(HandoffHeader.ofRecord(linkIndex), sendTime, output);
   }
 }

@@ -1,4 +1,4 @@
-package dev.ebb.runtime.operator;
+package dev.ebb.runtime.call;
 
 import dev.ebb.runtime.keyed.BatchKeys;
 import java.util.ArrayList;
@@ -40,7 +40,7 @@ public final class KeySamples {
     }
   }
 
-  void sampleBatch(BatchKeys keys) {
+  public void sampleBatch(BatchKeys keys) {
     while (nextIndex < keys.size()) {
       addCountSample(keys.get(nextIndex));
     }

@@ -1,11 +1,11 @@
-package dev.ebb.runtime.operator;
+package dev.ebb.runtime.redrive;
 
 import dev.ebb.api.codec.Codecs;
 import dev.ebb.runtime.keyed.TaskState;
 
 /** The {@link DeadLetterState} of each of a task's dead letters. A pending one has no entry. */
 public record DeadLetterStates(TaskState state) {
-  static final String TABLE_NAME = "replayed-dead-letters/";
+  public static final String TABLE_NAME = "replayed-dead-letters/";
 
   /**
    * Creates no table, so it can be called outside a block.
@@ -21,7 +21,7 @@ public record DeadLetterStates(TaskState state) {
     return isReplayed ? DeadLetterState.REPLAYED : DeadLetterState.DISCARDED;
   }
 
-  void setState(RedriveHeader.Id id, DeadLetterState newState) {
+  public void setState(RedriveHeader.Id id, DeadLetterState newState) {
     selectEntry(id).put(Codecs.BOOLEAN, newState == DeadLetterState.REPLAYED);
     state.getStore().commit();
   }
