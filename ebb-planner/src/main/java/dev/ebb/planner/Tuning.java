@@ -71,6 +71,14 @@ public final class Tuning {
   /** The factor by which a ramp may steepen before new workers could help, without saturation. */
   public static final double RAMP_STEEPENING = 5;
 
+  /** A ramp is not expected to steepen beyond this many times the rate at its start. */
+  public static final double MAX_YOUNG_RAMP_GROWTH = 6;
+
+  /** The most by which a change of the count exceeds the expected rate, to save the next change. */
+  public static final double MAX_STEP_GROWTH = 1.25;
+
+
+
   /** Tasks are placed for the rate after this time, by which their moves have ended. */
   public static final double MOVE_SECONDS = 5;
 

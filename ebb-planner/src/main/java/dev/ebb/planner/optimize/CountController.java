@@ -54,8 +54,14 @@ final class CountController {
                         Action.ADD_STORAGE, kept.countStorageWorkers(), problem, workerCount, kept))
             .or(() -> selectScaleOut(problem, workerCount, kept))
             .or(() -> selectSwap(problem, workerCount, intended));
+    if (problem.snapshot().startingWorkerCount() > 0) {
+      recentWork.clear();
+    }
     hasGrownOnRamp = problem.forecast().isRising() && (hasGrownOnRamp || growth.isPresent());
     if (growth.isPresent()) {
+      if (growth.get().action() == Action.SCALE_OUT && !problem.forecast().isRising()) {
+        guard.recordScaleOut(sumWork(kept));
+      }
       recentWork.clear();
       overloadSum = 0;
       slowWorkerSeconds = 0;
@@ -123,8 +129,8 @@ final class CountController {
     repackSeconds = 0;
     double work = sumWork(kept);
     recentWork.add(work);
-    boolean isWindowFull = recentWork.size() > problem.leadSeconds();
-    while (recentWork.size() > problem.leadSeconds() + 1) {
+    boolean isWindowFull = recentWork.size() >  problem.leadSeconds();
+    while (recentWork.size() >  problem.leadSeconds() + 1) {
       recentWork.removeFirst();
     }
     double maxWork = Collections.max(recentWork);
@@ -160,7 +166,8 @@ final class CountController {
   private static Placement copyAtRate(Placement placement, double rate, Optimizer.Problem problem) {
     Forecast forecast = problem.forecast();
     double surge = Math.max(0, forecast.peakRate() - forecast.sizingRate());
-    return placement.copyWithModel(placement.getModel().withRates(rate, rate + surge));
+    double peakRate = Math.min(rate + surge, Tuning.MAX_GROWTH * forecast.currentRate());
+    return placement.copyWithModel(placement.getModel().withRates(rate, peakRate));
   }
 
   /** A release moves only the released tasks, which can leave the room on the wrong workers. */

@@ -22,6 +22,13 @@ final class ScaleInGuard {
     secondsSinceRelease = 0;
   }
 
+  /** Records a scale-out for {@code work}, which refutes a recent scale-in for about as much. */
+  void recordScaleOut(double work) {
+    if (secondsSinceRelease < Tuning.SCALE_IN_RETRY_SECONDS && work < Tuning.FALLBACK_FACTOR * latest.work) {
+      recordFailure();
+    }
+  }
+
   /** Adds the round {@code problem}, and returns the count to return to now, or 0. */
   int addRound(Optimizer.Problem problem) {
     if (problem.snapshot().workers().size() == problem.snapshot().listActiveWorkers().size()) {
@@ -33,10 +40,14 @@ final class ScaleInGuard {
         || secondsSinceRelease >= Tuning.WARM_UP_SECONDS) {
       return 0;
     }
+    recordFailure();
+    return failed.count;
+  }
+
+  private void recordFailure() {
     failed = latest;
     secondsSinceFailure = 0;
     secondsSinceRelease = Double.POSITIVE_INFINITY;
-    return failed.count;
   }
 
   /** Returns whether the reports show the result of the latest scale-in. */

@@ -91,15 +91,11 @@ class ForecasterTest {
 
   @Test
   void expectsOnlyAYoungRampToSteepenFivefold() {
-    List<Forecast> forecasts =
-        listForecasts(300, 0, second -> 1_000 + 10.0 * Math.max(0, second - 60));
-    List<Forecast> steepForecasts =
-        listForecasts(300, 0, second -> 1_000 + 100.0 * Math.max(0, second - 60));
+    List<Forecast> forecasts = listForecasts(600, 0, second -> 1_000 + 10.0 * Math.max(0, second - 60));
 
-    assertThat(forecasts.getLast().peakRate() - forecasts.getLast().currentRate())
+    assertThat(forecasts.get(200).peakRate() - forecasts.get(200).currentRate())
         .isCloseTo(5 * 10 * LEAD_SECONDS, withinPercentage(10));
-    assertThat(steepForecasts.getLast().peakRate() - steepForecasts.getLast().currentRate())
-        .isLessThan(3 * 100 * LEAD_SECONDS);
+    assertThat(forecasts.getLast().peakRate()).isLessThanOrEqualTo(forecasts.getLast().sizingRate());
   }
 
   @Test

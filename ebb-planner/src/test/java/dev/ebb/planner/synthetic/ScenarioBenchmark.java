@@ -1,5 +1,7 @@
 package dev.ebb.planner.synthetic;
 
+import dev.ebb.cluster.TaskId;
+import java.util.ArrayList;
 import static dev.ebb.planner.synthetic.SyntheticCluster.createSettled;
 
 import dev.ebb.cluster.NodeId;
@@ -72,7 +74,21 @@ final class ScenarioBenchmark {
                     seed)
                 .runAtRate(360, 207_000)
                 .skipSeconds(120));
-    scenarios.put("day", seed -> runDay(light, low, day, seed));
+    scenarios.put(
+        "vm-long-ramp",
+        seed -> runFullDay(lean, leanVms, second -> new Day(3_600, 2_000_000).getRate(14_000 + second), 11_400, seed));
+    scenarios.put(
+        "shifting-hot-keys",
+        seed -> {
+          var cluster = createSettled(lean, leanVms, 8, 1_000_000, 100, seed);
+          var steps = new ArrayList<Run.Step>();
+          for (int shard = 0; shard < 6; shard++) {
+            cluster.concentrateRecords(new TaskId(0, 11 * shard), 0.08);
+            steps.addAll(cluster.runAtRate(60, 1_000_000).steps());
+          }
+          return new Run(steps);
+        });
+    scenarios.put("day",  seed -> runDay(light, low, day, seed));
     scenarios.put("day-half-noise", seed -> runDay(light, low.withNoise(0.5), day, seed));
     scenarios.put("day-36-shards", seed -> runDay(Workload.createLight(36), low, day, seed));
     scenarios.put("day-144-shards", seed -> runDay(Workload.createLight(144), low, day, seed));
