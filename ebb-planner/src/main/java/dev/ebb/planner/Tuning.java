@@ -37,22 +37,19 @@ public final class Tuning {
   public static final double LOAD_TOLERANCE = 0.05;
 
   /**
-   * The headroom for noise, in multiples of the mean relative change of a load from one second to
-   * the next. That is 0.1 on shared one-core VMs, whose slowest seconds take 1.5 times as long.
+   * The first headroom for noise, in squares of the mean relative change of a load from one second
+   * to the next. That change is 0.09 on shared one-core VMs, which were late from a load of 0.7.
    */
-  public static final double NOISE_HEADROOM = 3.6;
+  public static final double NOISE_HEADROOM = 63;
 
   /** A worker whose load stays above this is as late as a saturated one. */
   public static final double MAX_LOAD = 0.92;
 
   /** Below this, a worker's fixed cost leaves so little room that further workers hardly help. */
-  public static final double MIN_TARGET_LOAD = 0.65;
+  public static final double MIN_TARGET_LOAD = 0.55;
 
   /** Above this, a garbage collection or a checkpoint makes outputs late on a quiet machine too. */
   public static final double MAX_TARGET_LOAD = 0.8;
-
-  /** A window that lowers the target load weighs as much as this many that raise it. */
-  public static final double LATE_WINDOW_WEIGHT = 5;
 
   // Step 2: forecast.
 
@@ -76,8 +73,6 @@ public final class Tuning {
 
   /** The most by which a change of the count exceeds the expected rate, to save the next change. */
   public static final double MAX_STEP_GROWTH = 1.25;
-
-
 
   /** Tasks are placed for the rate after this time, by which their moves have ended. */
   public static final double MOVE_SECONDS = 5;
@@ -118,7 +113,7 @@ public final class Tuning {
    * The headroom for noise counts this many more times, divided by the workers. In a small cluster,
    * a slow worker's tasks find little room on the others.
    */
-  public static final double SMALL_CLUSTER_HEADROOM = 2.5;
+  public static final double SMALL_CLUSTER_HEADROOM = 1.2;
 
   /**
    * The further headroom of a worker that all outputs pass, where any stall makes a window late.
@@ -138,7 +133,7 @@ public final class Tuning {
    * A count is chosen for less than the target load, so that noise does not change it. This is the
    * part of the headroom for noise that it leaves.
    */
-  public static final double COUNT_HYSTERESIS = 0.2;
+  public static final double COUNT_HYSTERESIS = 0.15;
 
   /** A level load gets workers once its excess over the target, times its seconds, is this much. */
   public static final double MAX_OVERLOAD_SUM = 0.2;

@@ -139,6 +139,7 @@ public final class CostBasedPlanner implements Planner {
                 mayScaleIn,
                 estimate.isCompiling(),
                 isOverloaded,
+                estimator.hasBeenLate(),
                 leadSeconds,
                 isInformed ? elapsedSeconds : 0));
     intendedPlacement = isInformed ? solution.placement() : null;

@@ -39,7 +39,7 @@ final class DecisionLog {
             Locale.ROOT,
             "Planned %d workers (before: %d) and %d further moves. Records/s: %.0f now, %.0f in the"
                 + " lead time of %.0f s, %.0f in twice that, %.0f at most (%s). Target load: %.2f,"
-                + " of %.2f that the noise allows. Busiest nodes, measured/planned: %s",
+                + " of %.2f by the noise. Busiest nodes, measured/planned: %s",
             plan.workerCount(),
             before.workerCount(),
             moveCount,

@@ -94,8 +94,7 @@ public final class Estimator {
     observations.forEach(observation -> explainLoad(observation, placement));
 
     machines.values().forEach(machine -> machine.updateResidual(costs, elapsedSeconds));
-    addTraces(observations, placement, flushInterval, latencyLimit);
-    targetLoad.advanceTime(elapsedSeconds);
+    updateTargetLoad(observations, placement, elapsedSeconds, latencyLimit);
     Set<NodeId> nodes =
         snapshot.workers().stream().map(WorkerSlot::node).collect(Collectors.toSet());
     machines.keySet().retainAll(nodes);
@@ -128,7 +127,12 @@ public final class Estimator {
         estimate.demand());
   }
 
-  /** Returns the highest target load that the variation of the loads allows. */
+  /** Returns whether outputs have lately been late for lack of CPU time. */
+  public boolean hasBeenLate() {
+    return targetLoad.hasBeenLate();
+  }
+
+  /** Returns the target load that the variation of the loads suggests. */
   public double computeNoiseLimit() {
     return noiseEstimator.computeMaxLoad();
   }
@@ -269,26 +273,23 @@ public final class Estimator {
     machine.addLoad(observation, usage, costs.computeLoad(usage) / speed);
   }
 
-  /** Overloads and moves must not lower the target, which would add workers, and so moves. */
-  private void addTraces(
+  private void updateTargetLoad(
       List<Observation> observations,
       Placement placement,
-      Duration flushInterval,
+      double elapsedSeconds,
       Duration latencyLimit) {
-    var steadyLoads = new HashMap<NodeId, Double>();
-    machines.forEach(
-        (node, machine) -> {
-          Bin bin = placement.findBin(node);
-          if (bin != null
-              && bin.countTasks() > 1
-              && machine.isSteady()
-              && placement.predictPlanningLoad(bin) < 1) {
-            steadyLoads.put(node, placement.predictPlanningLoad(bin));
-          }
-        });
-    observations.stream()
-        .flatMap(observation -> observation.report().traces().traces().stream())
-        .forEach(trace -> targetLoad.addTrace(trace, steadyLoads, flushInterval, latencyLimit));
+    for (Observation observation : observations) {
+      observation
+          .report()
+          .traces()
+          .traces()
+          .forEach(trace -> targetLoad.addTrace(trace, latencyLimit));
+      targetLoad.addSaturation(observation.getSaturatedFraction());
+    }
+    double[] loads =
+        placement.getBins().stream().mapToDouble(placement::predictLoad).sorted().toArray();
+    double upperLoad = Arrays.stream(loads).skip(loads.length / 2).average().orElse(0);
+    targetLoad.advanceTime(elapsedSeconds, upperLoad, computeNoiseLimit());
   }
 
   private @Nullable Demand estimateDemand(
@@ -350,7 +351,7 @@ public final class Estimator {
             costs,
             traffic.listProfiles(),
             flushInterval,
-            Math.min(targetLoad.getTargetLoad(), noiseEstimator.computeMaxLoad()),
+            targetLoad.computeTargetLoad(computeNoiseLimit()),
             estimateRate()),
         listTaskProfiles(snapshot),
         snapshot.workers().stream()

@@ -94,11 +94,6 @@ final class MachineStatistics {
     return observation.weight() * (isSaturated() ? 2 : 1);
   }
 
-  /** Returns whether the tasks are warm, and the worker keeps up with them. */
-  boolean isSteady() {
-    return !isSaturated() && secondsSinceMove > Tuning.WARM_UP_SECONDS;
-  }
-
   boolean isThrottling() {
     return throttledSeconds > Tuning.TRANSIENT_SECONDS;
   }

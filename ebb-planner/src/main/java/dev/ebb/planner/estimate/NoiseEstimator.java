@@ -30,8 +30,10 @@ final class NoiseEstimator {
 
   /** Returns the highest mean load that does not saturate a worker in its slow seconds. */
   double computeMaxLoad() {
-    return Math.max(
-        Tuning.MIN_TARGET_LOAD,
-        1 / (1 + Tuning.NOISE_HEADROOM * variation.computeMean(INITIAL_VARIATION)));
+    double meanVariation = variation.computeMean(INITIAL_VARIATION);
+    return Math.clamp(
+        1 / (1 + Tuning.NOISE_HEADROOM * meanVariation * meanVariation),
+        Tuning.MIN_TARGET_LOAD + 2 * Tuning.LOAD_TOLERANCE,
+        Tuning.MAX_TARGET_LOAD);
   }
 }

@@ -58,7 +58,11 @@ public record Observation(
 
   /** Returns whether runnable work waited for the CPU most of the time. */
   boolean isSaturated() {
-    return 2 * toLoad(report.saturatedNanos()) > 1;
+    return 2 * getSaturatedFraction() > 1;
+  }
+
+  double getSaturatedFraction() {
+    return toLoad(report.saturatedNanos());
   }
 
   /** Returns whether the worker is saturated, and processes records while others are queued. */

@@ -1,118 +1,98 @@
 package dev.ebb.planner.estimate;
 
-import dev.ebb.cluster.NodeId;
 import dev.ebb.cluster.trace.Trace;
-import dev.ebb.cluster.trace.WaitKind;
-import dev.ebb.planner.Numerics;
 import dev.ebb.planner.Tuning;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 
 /**
- * Learns from the traces what load a worker can hold. Each trace gives the load at which its waits
- * for the CPU would have reached the latency limit. A further worker shortens no other waits.
- *
- * <p>Records arrive in batches, so even without a backlog they wait for the work of up to one flush
- * interval, which is proportional to the load. Any further wait grows as {@code load / (1 - load)}.
+ * Corrects the target load by its outcome, window by window. It falls at once after outputs were
+ * late for lack of CPU time, and rises slowly while they have room. A host may throttle a machine
+ * far below a load of 1, which no variation at lower loads shows.
  */
 final class TargetLoadEstimator {
   // The latency limit applies to this quantile of each window.
   private static final double WINDOW_SECONDS = 10;
   private static final double LATE_FRACTION = 0.01;
 
-  private record Sample(double maxLoad, long weight) {}
+  /** Outputs have room if they take at most this part of the limit. */
+  private static final double ROOMY_FRACTION = 0.75;
 
-  private final List<Sample> samples = new ArrayList<>();
+  /** A queue that lasts for this part of a report shows a lack of CPU time. */
+  private static final double MIN_QUEUE_FRACTION = 0.25;
+
+  private static final double RISE_PER_WINDOW = 0.005;
+  private static final double FALL_PER_WINDOW = 0.02;
+
+  private double correction;
+  private double secondsSinceLateWindow = Double.POSITIVE_INFINITY;
+
+  /** The load before the present window, which an overload has not yet raised. */
+  private double startLoad;
+
   private double windowSeconds;
+  private long totalWeight;
+  private long slowWeight;
+  private long lateWeight;
+  private boolean hasQueue;
 
-  private final DecayingMean maxLoad = new DecayingMean();
-
-  double getTargetLoad() {
-    return maxLoad.computeMean(Tuning.MAX_TARGET_LOAD);
+  /** Returns the target load, given that which the variation of the loads allows. */
+  double computeTargetLoad(double noiseLimit) {
+    return Math.clamp(noiseLimit + correction, Tuning.MIN_TARGET_LOAD, Tuning.MAX_TARGET_LOAD);
   }
 
-  /** Adds {@code trace}, given the mean {@code loads} of the workers that are in a steady state. */
-  void addTrace(
-      Trace trace, Map<NodeId, Double> loads, Duration flushInterval, Duration latencyLimit) {
-    double slackMs = (double) latencyLimit.toMillis();
-    var cpuWaitsMs = new LinkedHashMap<NodeId, Long>();
-    double highestLoad = 0;
-    for (Trace.Span span : trace.spans()) {
-      Double load = loads.get(span.waiter());
-      if (load == null) {
-        return;
-      } else if (span.kind() == WaitKind.QUEUE || span.kind() == WaitKind.EXECUTION) {
-        cpuWaitsMs.merge(span.waiter(), span.durationMs(), Long::sum);
-      } else {
-        slackMs -= span.durationMs();
-      }
-      highestLoad = Math.max(highestLoad, load);
-    }
-    // A worker far from the target does not show how long the waits would be at the target.
-    double targetLoad = getTargetLoad();
-    if (slackMs > 0
-        && 2 * highestLoad > targetLoad
-        && highestLoad < targetLoad + Tuning.LOAD_TOLERANCE) {
-      samples.add(
-          new Sample(
-              computeMaxLoad(cpuWaitsMs, loads, (double) flushInterval.toMillis(), slackMs),
-              trace.weight()));
-    }
+  /** Returns whether one of the last windows was late for lack of CPU time. */
+  boolean hasBeenLate() {
+    return isWindowLate() || secondsSinceLateWindow < 3 * WINDOW_SECONDS;
   }
 
-  /**
-   * Returns the load at which {@code cpuWaitsMs}, measured at {@code loads}, total {@code
-   * maxWaitMs}.
-   */
-  private static double computeMaxLoad(
-      Map<NodeId, Long> cpuWaitsMs,
-      Map<NodeId, Double> loads,
-      double maxBatchMs,
-      double maxWaitMs) {
-    double batchAtFullLoadMs = 0;
-    double queueAtHalfLoadMs = 0;
-    for (Map.Entry<NodeId, Long> wait : cpuWaitsMs.entrySet()) {
-      double load = Objects.requireNonNull(loads.get(wait.getKey()));
-      double batchMs = Math.min(wait.getValue(), load * maxBatchMs);
-      batchAtFullLoadMs += Numerics.divideOrZero(batchMs, load);
-      queueAtHalfLoadMs += (wait.getValue() - batchMs) * Numerics.divideOrZero(1 - load, load);
-    }
-    // The smaller root of batch * load + queue * load / (1 - load) = maxWait.
-    double sumMs = batchAtFullLoadMs + queueAtHalfLoadMs + maxWaitMs;
-    double discriminant = Math.max(0, sumMs * sumMs - 4 * batchAtFullLoadMs * maxWaitMs);
-    return 2 * maxWaitMs / (sumMs + Math.sqrt(discriminant));
+  void addTrace(Trace trace, Duration latencyLimit) {
+    long latencyMs = trace.spans().stream().mapToLong(Trace.Span::durationMs).sum();
+    totalWeight += trace.weight();
+    slowWeight += latencyMs > ROOMY_FRACTION * latencyLimit.toMillis() ? trace.weight() : 0;
+    lateWeight += latencyMs >= latencyLimit.toMillis() ? trace.weight() : 0;
   }
 
-  void advanceTime(double elapsedSeconds) {
+  /** Adds a report in which work has waited for the CPU for {@code fraction} of the time. */
+  void addSaturation(double fraction) {
+    hasQueue |= fraction >= MIN_QUEUE_FRACTION;
+  }
+
+  /** Ends a round, in which the busier workers have had {@code load}. */
+  void advanceTime(double elapsedSeconds, double load, double noiseLimit) {
     windowSeconds += elapsedSeconds;
+    secondsSinceLateWindow += elapsedSeconds;
     if (windowSeconds < WINDOW_SECONDS) {
       return;
     }
-    maxLoad.decayWeights(Numerics.computeDecay(windowSeconds, Tuning.HALF_LIFE_SECONDS));
-    if (!samples.isEmpty()) {
-      double load =
-          Math.clamp(computeWindowMaxLoad(), Tuning.MIN_TARGET_LOAD, Tuning.MAX_TARGET_LOAD);
-      maxLoad.addSample(load, load < getTargetLoad() ? Tuning.LATE_WINDOW_WEIGHT : 1);
+    double targetLoad = computeTargetLoad(noiseLimit);
+    // Workers far from the target do not show whether it holds.
+    boolean isNearTarget =
+        Math.abs(startLoad - targetLoad + Tuning.LOAD_TOLERANCE) < 2 * Tuning.LOAD_TOLERANCE;
+    double change = 0;
+    if (isWindowLate()) {
+      // The later windows of one overload only clear its backlog.
+      boolean isFirst = secondsSinceLateWindow > 1.5 * WINDOW_SECONDS;
+      change = isNearTarget && isFirst ? -FALL_PER_WINDOW : 0;
+      secondsSinceLateWindow = 0;
+    } else if (!hasQueue
+        && slowWeight < LATE_FRACTION * totalWeight
+        && secondsSinceLateWindow > Tuning.SCALE_IN_RETRY_SECONDS / 2) {
+      change = isNearTarget || correction < 0 ? RISE_PER_WINDOW : 0;
     }
-    samples.clear();
+    correction =
+        Math.clamp(
+            correction + change,
+            Tuning.MIN_TARGET_LOAD - noiseLimit,
+            Tuning.MAX_TARGET_LOAD - noiseLimit);
+    startLoad = load;
     windowSeconds = 0;
+    totalWeight = 0;
+    slowWeight = 0;
+    lateWeight = 0;
+    hasQueue = false;
   }
 
-  /** Returns the load at which the window would have become late, or 0 if it has no samples. */
-  private double computeWindowMaxLoad() {
-    samples.sort(Comparator.comparingDouble(Sample::maxLoad));
-    double remainingWeight = LATE_FRACTION * samples.stream().mapToLong(Sample::weight).sum();
-    for (Sample sample : samples) {
-      remainingWeight -= sample.weight();
-      if (remainingWeight < 0) {
-        return sample.maxLoad();
-      }
-    }
-    return 0;
+  private boolean isWindowLate() {
+    return hasQueue && lateWeight > LATE_FRACTION * totalWeight;
   }
 }

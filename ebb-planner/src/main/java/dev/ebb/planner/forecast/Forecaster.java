@@ -132,7 +132,8 @@ public final class Forecaster {
     return new Forecast(
         rate,
         Math.min(maxRate, rate + slope * Tuning.MOVE_SECONDS),
-        Math.max(patternRate, rampRate), Math.min(laterRate, Tuning.MAX_STEP_GROWTH * Math.max(patternRate, rampRate)),
+        Math.max(patternRate, rampRate),
+        Math.min(laterRate, Tuning.MAX_STEP_GROWTH * Math.max(patternRate, rampRate)),
         Math.min(maxRate, Math.max(steeperRate, catchUpRate)),
         // Noise hides a shallow ramp for seconds at a time.
         secondsSinceRamp <= Tuning.TRANSIENT_SECONDS,
@@ -149,7 +150,8 @@ public final class Forecaster {
    */
   private double predictSteeperRamp(double rate, double leadSeconds) {
     double rise = Math.clamp(rate - rampStartRate, 0, slope * leadSeconds);
-    return Math.min(rate + Tuning.RAMP_STEEPENING * rise, Tuning.MAX_YOUNG_RAMP_GROWTH * rampStartRate);
+    return Math.min(
+        rate + Tuning.RAMP_STEEPENING * rise, Tuning.MAX_YOUNG_RAMP_GROWTH * rampStartRate);
   }
 
   /** The backlog grows until the workers help that were requested at its start. */

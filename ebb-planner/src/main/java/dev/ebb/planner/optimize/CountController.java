@@ -24,6 +24,7 @@ final class CountController {
   /** The load above the target, summed over the seconds for which it has lasted. */
   private double overloadSum;
 
+  private double modelError;
   private double slowWorkerSeconds;
   private double repackSeconds;
 
@@ -37,6 +38,39 @@ final class CountController {
   Optional<Candidate> selectScaling(
       Optimizer.Problem problem, int workerCount, Placement intended) {
     Placement kept = copyAtRate(intended, problem.forecast().keptRate(), problem);
+    kept =
+        kept.copyWithModel(
+            kept.getModel()
+                .withTargetLoad(kept.getModel().getTargetLoad() - updateModelError(problem)));
+    return selectChange(problem, workerCount, intended, kept);
+  }
+
+  /**
+   * Returns the load by which the workers have lately exceeded the model, beyond its usual error.
+   * The moves of a ramp explain such a load, and end by themselves.
+   */
+  private double updateModelError(Optimizer.Problem problem) {
+    Placement present = problem.present();
+    double error =
+        Numerics.computeMedian(
+            present.getBins().stream()
+                .filter(bin -> !bin.isEmpty())
+                .mapToDouble(
+                    bin ->
+                        problem.getMeasuredLoad(bin.getMachine().node())
+                            - present.predictLoad(bin)));
+    modelError =
+        Numerics.interpolate(
+            error,
+            modelError,
+            Numerics.computeDecay(problem.elapsedSeconds(), Tuning.TRANSIENT_SECONDS));
+    return problem.forecast().isRising() || problem.isOverloaded()
+        ? 0
+        : Math.clamp(modelError - Tuning.LOAD_TOLERANCE / 2, 0, 2 * Tuning.LOAD_TOLERANCE);
+  }
+
+  private Optional<Candidate> selectChange(
+      Optimizer.Problem problem, int workerCount, Placement intended, Placement kept) {
     int restoredCount = guard.addRound(problem);
     Optional<Candidate> growth =
         requireCount(Action.UNDO_SCALE_IN, restoredCount, problem, workerCount, kept)
@@ -129,8 +163,8 @@ final class CountController {
     repackSeconds = 0;
     double work = sumWork(kept);
     recentWork.add(work);
-    boolean isWindowFull = recentWork.size() >  problem.leadSeconds();
-    while (recentWork.size() >  problem.leadSeconds() + 1) {
+    boolean isWindowFull = recentWork.size() > problem.leadSeconds();
+    while (recentWork.size() > problem.leadSeconds() + 1) {
       recentWork.removeFirst();
     }
     double maxWork = Collections.max(recentWork);
@@ -145,8 +179,8 @@ final class CountController {
       return Optional.empty();
     }
     LoadModel model = kept.getModel().scaleDemand(Numerics.divideOrZero(maxWork, work));
-    // The load that the model does not explain shows on the remaining workers only later.
-    double margin = guard.hasSettled() ? 0 : 2 * Tuning.LOAD_TOLERANCE;
+    // After a release or a late window, the model is uncertain, and only a clear surplus goes.
+    double margin = guard.hasSettled() && !problem.hasBeenLate() ? 0 : 2 * Tuning.LOAD_TOLERANCE;
     Placement busiest = kept.copyWithModel(model.withTargetLoad(model.getTargetLoad() - margin));
     if (busiest.predictMeanLoad(workerCount - 1)
         > busiest.getModel().getTargetLoad() + Tuning.LOAD_TOLERANCE) {

@@ -25,6 +25,7 @@ public final class Optimizer {
    * @param measurements the latest of each worker that has reported
    * @param isCompiling whether the measured costs will still fall
    * @param isOverloaded whether work that can be divided saturates a worker
+   * @param hasBeenLate whether outputs have lately been late for lack of CPU time
    * @param leadSeconds the time from requesting a worker until it helps
    * @param elapsedSeconds the time that the round's new measurements cover. With 0, only what must
    *     change does.
@@ -40,8 +41,15 @@ public final class Optimizer {
       boolean mayScaleIn,
       boolean isCompiling,
       boolean isOverloaded,
+      boolean hasBeenLate,
       double leadSeconds,
-      double elapsedSeconds) {}
+      double elapsedSeconds) {
+    /** Returns the latest load of {@code node}, or 0 if it has not reported. */
+    double getMeasuredLoad(@Nullable NodeId node) {
+      Estimate.Measurement measurement = node == null ? null : measurements.get(node);
+      return measurement == null ? 0 : measurement.load();
+    }
+  }
 
   /**
    * The outcome of one round.

@@ -143,7 +143,7 @@ final class Rebalancer {
   /** After a stall, the estimate of a machine stays poor for longer than the machine does. */
   private boolean isConfirmed(Bin bin, Optimizer.Problem problem) {
     NodeId node = Objects.requireNonNull(bin.getMachine().node());
-    double load = getMeasuredLoad(node, problem);
+    double load = problem.getMeasuredLoad(node);
     // The workers that are starting will take tasks from the busiest ones.
     if (problem.snapshot().startingWorkerCount() > 0) {
       return load > Tuning.MAX_LOAD || isLate(node);
@@ -156,18 +156,13 @@ final class Rebalancer {
 
   /** Returns how long the overload of {@code node} must last before moves for {@code price}. */
   private double getMinSeconds(NodeId node, double price, Optimizer.Problem problem) {
-    if (getMeasuredLoad(node, problem) > problem.present().getModel().getTargetLoad()) {
+    if (problem.getMeasuredLoad(node) > problem.present().getModel().getTargetLoad()) {
       return isLate(node) ? problem.elapsedSeconds() : Tuning.TRANSIENT_SECONDS;
     }
     // One that only a higher rate would cause can wait, unless that rate or moves are coming.
     return price <= 0 || problem.forecast().isRising()
         ? Tuning.TRANSIENT_SECONDS
         : Tuning.PAYBACK_SECONDS;
-  }
-
-  private static double getMeasuredLoad(NodeId node, Optimizer.Problem problem) {
-    Estimate.Measurement measurement = problem.measurements().get(node);
-    return measurement == null ? 0 : measurement.load();
   }
 
   /** Returns whether moves would only shift the queues, since no worker would keep its room. */

@@ -24,7 +24,8 @@ final class ScaleInGuard {
 
   /** Records a scale-out for {@code work}, which refutes a recent scale-in for about as much. */
   void recordScaleOut(double work) {
-    if (secondsSinceRelease < Tuning.SCALE_IN_RETRY_SECONDS && work < Tuning.FALLBACK_FACTOR * latest.work) {
+    if (secondsSinceRelease < Tuning.SCALE_IN_RETRY_SECONDS
+        && work < Tuning.FALLBACK_FACTOR * latest.work) {
       recordFailure();
     }
   }

@@ -91,11 +91,13 @@ class ForecasterTest {
 
   @Test
   void expectsOnlyAYoungRampToSteepenFivefold() {
-    List<Forecast> forecasts = listForecasts(600, 0, second -> 1_000 + 10.0 * Math.max(0, second - 60));
+    List<Forecast> forecasts =
+        listForecasts(600, 0, second -> 1_000 + 10.0 * Math.max(0, second - 60));
 
     assertThat(forecasts.get(200).peakRate() - forecasts.get(200).currentRate())
         .isCloseTo(5 * 10 * LEAD_SECONDS, withinPercentage(10));
-    assertThat(forecasts.getLast().peakRate()).isLessThanOrEqualTo(forecasts.getLast().sizingRate());
+    assertThat(forecasts.getLast().peakRate())
+        .isLessThanOrEqualTo(forecasts.getLast().sizingRate());
   }
 
   @Test

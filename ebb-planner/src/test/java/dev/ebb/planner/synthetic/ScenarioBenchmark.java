@@ -1,10 +1,10 @@
 package dev.ebb.planner.synthetic;
 
-import dev.ebb.cluster.TaskId;
-import java.util.ArrayList;
 import static dev.ebb.planner.synthetic.SyntheticCluster.createSettled;
 
 import dev.ebb.cluster.NodeId;
+import dev.ebb.cluster.TaskId;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -76,7 +76,13 @@ final class ScenarioBenchmark {
                 .skipSeconds(120));
     scenarios.put(
         "vm-long-ramp",
-        seed -> runFullDay(lean, leanVms, second -> new Day(3_600, 2_000_000).getRate(14_000 + second), 11_400, seed));
+        seed ->
+            runFullDay(
+                lean,
+                leanVms,
+                second -> new Day(3_600, 2_000_000).getRate(14_000 + second),
+                11_400,
+                seed));
     scenarios.put(
         "shifting-hot-keys",
         seed -> {
@@ -88,7 +94,7 @@ final class ScenarioBenchmark {
           }
           return new Run(steps);
         });
-    scenarios.put("day",  seed -> runDay(light, low, day, seed));
+    scenarios.put("day", seed -> runDay(light, low, day, seed));
     scenarios.put("day-half-noise", seed -> runDay(light, low.withNoise(0.5), day, seed));
     scenarios.put("day-36-shards", seed -> runDay(Workload.createLight(36), low, day, seed));
     scenarios.put("day-144-shards", seed -> runDay(Workload.createLight(144), low, day, seed));

@@ -24,6 +24,8 @@ public final class SyntheticWorker {
   /** The time after its warm-up in which a worker receives its first share. */
   private static final int NEW_SECONDS = 25;
 
+  private static final double THROTTLED_LOAD = 0.7;
+  private static final double THROTTLE_SLOPE = 0.8;
   private static final double IDLE_LOAD = 0.03;
   private static final double COORDINATOR_LOAD = 0.04;
 
@@ -77,6 +79,7 @@ public final class SyntheticWorker {
   private double slowDrift;
   private double currentSpeed;
   private double stolenLoad;
+  private double throttledLoad;
   private int stealSeconds;
   private double backlogSeconds;
   private double load;
@@ -128,6 +131,10 @@ public final class SyntheticWorker {
    */
   void drawSpeed(Platform platform) {
     double noise = platform.noise();
+    if (platform.stealsPerSecond() > 0) {
+      // A host also takes time from a machine that has been busy, so a saturation sustains itself.
+      throttledLoad += (Math.max(0, load - THROTTLED_LOAD) * THROTTLE_SLOPE - throttledLoad) / 3;
+    }
     if (--stealSeconds <= 0) {
       stolenLoad = 0;
       if (platform.stealsPerSecond() > 0 && random.nextDouble() < platform.stealsPerSecond()) {
@@ -305,7 +312,11 @@ public final class SyntheticWorker {
             + Math.min(migrationCount, SyntheticCluster.MAX_MIGRATIONS_PER_WORKER) * HANDOVER_LOAD
             + seedLoad;
     // The compiler runs at a low priority.
-    return cores / currentSpeed / coreCount + getCompilerLoad() / 4 + foreignLoad + stolenLoad;
+    return cores / currentSpeed / coreCount
+        + getCompilerLoad() / 4
+        + foreignLoad
+        + stolenLoad
+        + throttledLoad;
   }
 
   private double computeExecutionNanos(Conditions conditions, SyntheticTask task, double rate) {
