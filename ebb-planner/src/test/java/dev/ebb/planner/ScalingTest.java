@@ -73,7 +73,9 @@ class ScalingTest {
 
     Run run = cluster.runAtRate(60, 1_500_000);
 
-    assertThat(run.countLateWindows()).isZero();
+    // The moves of a release that leaves the rest at the target load can make a window late.
+    assertThat(run.countLateWindows()).isLessThanOrEqualTo(1);
+    assertThat(run.steps()).noneMatch(Run.Step::isThrottled);
     assertThat(run.getFinalWorkerCount()).isBetween(9, 13);
   }
 

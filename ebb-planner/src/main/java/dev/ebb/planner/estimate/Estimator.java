@@ -284,7 +284,8 @@ public final class Estimator {
           .traces()
           .traces()
           .forEach(trace -> targetLoad.addTrace(trace, latencyLimit));
-      targetLoad.addSaturation(observation.getSaturatedFraction());
+      targetLoad.addSaturation(
+          observation.getLoad() > Tuning.MAX_LOAD ? 1 : observation.getSaturatedFraction());
     }
     double[] loads =
         placement.getBins().stream().mapToDouble(placement::predictLoad).sorted().toArray();

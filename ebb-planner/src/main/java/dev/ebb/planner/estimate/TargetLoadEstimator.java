@@ -52,7 +52,7 @@ final class TargetLoadEstimator {
     lateWeight += latencyMs >= latencyLimit.toMillis() ? trace.weight() : 0;
   }
 
-  /** Adds a report in which work has waited for the CPU for {@code fraction} of the time. */
+  /** Adds a report in which the CPU was short for {@code fraction} of the time. */
   void addSaturation(double fraction) {
     hasQueue |= fraction >= MIN_QUEUE_FRACTION;
   }

@@ -26,7 +26,6 @@ final class CountController {
 
   private double modelError;
   private double slowWorkerSeconds;
-  private double repackSeconds;
 
   private final ScaleInGuard guard = new ScaleInGuard();
 
@@ -47,14 +46,17 @@ final class CountController {
 
   /**
    * Returns the load by which the workers have lately exceeded the model, beyond its usual error.
-   * The moves of a ramp explain such a load, and end by themselves.
+   * The moves of a ramp and a backlog explain such a load, as bursts do a saturation.
    */
   private double updateModelError(Optimizer.Problem problem) {
     Placement present = problem.present();
     double error =
         Numerics.computeMedian(
             present.getBins().stream()
-                .filter(bin -> !bin.isEmpty())
+                .filter(
+                    bin ->
+                        !bin.isEmpty()
+                            && problem.getMeasuredLoad(bin.getMachine().node()) < Tuning.MAX_LOAD)
                 .mapToDouble(
                     bin ->
                         problem.getMeasuredLoad(bin.getMachine().node())
@@ -159,10 +161,13 @@ final class CountController {
    */
   private Optional<Candidate> selectScaleIn(
       Optimizer.Problem problem, int workerCount, Placement kept) {
-    double previousRepackSeconds = repackSeconds;
-    repackSeconds = 0;
+
     double work = sumWork(kept);
-    recentWork.add(work);
+    // Bursts have a count of their own.
+    recentWork.add(
+        problem.bursts().isInProgress() && !recentWork.isEmpty()
+            ? Math.min(work, recentWork.getLast())
+            : work);
     boolean isWindowFull = recentWork.size() > problem.leadSeconds();
     while (recentWork.size() > problem.leadSeconds() + 1) {
       recentWork.removeFirst();
@@ -187,11 +192,6 @@ final class CountController {
       return Optional.empty();
     }
     Optional<Candidate> scaleIn = searchCount(Action.SCALE_IN, busiest, workerCount, minCount);
-    if (scaleIn.isEmpty()) {
-      Optional<Candidate> repacking = repackForOneFewer(busiest, workerCount);
-      repackSeconds = repacking.isPresent() ? previousRepackSeconds + problem.elapsedSeconds() : 0;
-      scaleIn = repacking.filter(_ -> repackSeconds >= Tuning.PAYBACK_SECONDS);
-    }
     scaleIn.ifPresent(change -> guard.recordScaleIn(change, maxWork));
     return scaleIn;
   }
@@ -202,19 +202,6 @@ final class CountController {
     double surge = Math.max(0, forecast.peakRate() - forecast.sizingRate());
     double peakRate = Math.min(rate + surge, Tuning.MAX_GROWTH * forecast.currentRate());
     return placement.copyWithModel(placement.getModel().withRates(rate, peakRate));
-  }
-
-  /** A release moves only the released tasks, which can leave the room on the wrong workers. */
-  private static Optional<Candidate> repackForOneFewer(Placement placement, int workerCount) {
-    if (workerCount > placement.countBins()) {
-      return Optional.empty();
-    }
-    Placement after = Candidates.repackWorkers(Candidates.packWorkers(placement, workerCount - 1));
-    return after.countBins() < workerCount
-            && Objective.computeExcessLoad(after) <= 0
-            && MovePrices.priceMoves(after) <= Tuning.STRUCTURE_PAYBACK_SECONDS
-        ? Optional.of(new Candidate(Action.SCALE_IN, placement, after))
-        : Optional.empty();
   }
 
   private static double sumWork(Placement placement) {

@@ -222,9 +222,8 @@ final class Rebalancer {
                 : Candidates.rebalanceWorkers(placement));
     // Idle workers absorb moves more easily, so the night is the time to repack.
     Placement present = problem.present();
-    double priceFactor =
-        Math.clamp(
-            2 * present.predictMeanLoad() / present.getModel().getTargetLoad() - 0.5, 0.5, 1.5);
+    double loadFraction = present.predictMeanLoad() / present.getModel().getTargetLoad();
+    double priceFactor = Math.clamp(4 * loadFraction - 1.5, 0.5, 2.5);
     ToDoubleFunction<Placement> toGain =
         result -> {
           double riskSaving = risk - Objective.sumRisks(result);
