@@ -74,3 +74,13 @@ A chain on one worker fails over to JVMs that have never run it: four of them we
 
 The planner's test of room counts a departure as done once it is planned, although the limits can delay it. Counting it until its end gave up to 17% more moves in the synthetic cluster, with the earlier optimizer, and no fewer late windows.
 
+
+## One mechanism
+
+The planner's test of room and the leader's weights both held moves back, and a target took one task per report even when it was empty. `ArrivalLimits` now admits moves by the target's reported load, and the synthetic cluster uses the same class.
+
+On 460 workers, new moves had kept starting while nearly all handovers failed. A window over the cluster's moves now halves with each round of failures, and no move starts while a commit is slow.
+Each report and route had also made the leader scan all planned moves, which may have caused that collapse. Those scans now share a timer. Neither change has run at that size.
+
+More moves at once exposed a limit of the source: with blocks of 3 s, only the oldest move got every second time slice, and others reached their deadline. It now gets three of four.
+A slow start per source, and a lower limit per source, did not help.
