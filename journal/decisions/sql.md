@@ -51,6 +51,10 @@ The signature of a statement leaves out the expressions on append-only rows. The
 | Select another sum of a subquery | After pruning, it looked like a changed argument | A call keeps its position among the unused ones. |
 | `GROUP BY b, a` instead of `a, b`, without aggregates | Its output is append-only, so the projection above could change | Its keys count as stored columns. |
 
+A fourth hole remained: of `v + 1 AS x, v * 2 AS y`, selecting `y` instead of `x` gives the same pruned plan as an edit of `x`, which is allowed. So the plan also has `StoredColumns`, with hashes of the unused columns' definitions.
+`ColumnIdentity` accepts a changed definition only if it replaces the old one: that has left the operator's input, the new one has entered it, and both have the same position among the replaced ones with their origins.
+A position alone, as for calls, would refuse the removal of an unused column, and miss a reordering. Aliases cannot identify a column, since they may change.
+
 An accepted edit can give later records other keys, which the workers' comparison of keys refused on a real cluster. So a deploy skips that comparison if only the script differs.
 
 The engine keeps a removed stage's state in case it returns, so a new statement's stage names include the deployment's version.
@@ -94,5 +98,5 @@ The target is 1.3. This is with `DynamicReader`, which uses the scanner of `ebb-
 - An outer join with a further condition scans its own rows for each match, which is quadratic for a hot key.
 - A `WHERE` does not turn an outer join into an inner one, so it cannot give the padded side's ranking its limit. Joins are not reordered.
 - A regular expression that overflows the stack, such as `(a|b)*` on a long string, is a dead letter on an append-only input, and otherwise stops its task.
-- Two computed columns of a subquery with the same inputs and type look alike to `ColumnOrigins`. Selecting the other one counts as an edit of the expression, and applies only to later records.
-- The names in an error's `row` follow the expressions, so after an edit a retraction can have other names than its report.
+- An edit that both reorders and changes several columns with the same inputs and type pairs them by position. Another column in one branch of a `UNION` below a join counts as an edited expression.
+- The names in an error's `row` follow the expressions, so after an edit a retraction can have other names than its report. A fix must keep the deployed names for each operator, which now derives them from its input.

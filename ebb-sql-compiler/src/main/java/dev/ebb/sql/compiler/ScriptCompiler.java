@@ -2,6 +2,7 @@ package dev.ebb.sql.compiler;
 
 import dev.ebb.deploy.SqlCompiler;
 import dev.ebb.runtime.schema.Change;
+import dev.ebb.sql.compiler.script.Hashes;
 import dev.ebb.sql.compiler.script.ScriptException;
 import dev.ebb.sql.plan.Insert;
 import dev.ebb.sql.plan.Plan;
@@ -94,7 +95,8 @@ public final class ScriptCompiler implements SqlCompiler {
     if (current.textHash().equals(edited.textHash())) {
       return current; // Another release may plan the same text differently.
     }
-    if (!StateSignature.of(current).equals(StateSignature.of(edited))) {
+    if (!StateSignature.of(current).equals(StateSignature.of(edited))
+        || !ColumnIdentity.storesSameColumns(current.storedColumns(), edited.storedColumns())) {
       throw new ScriptException(
           planned.offset(),
           ("the state of the deployed statement for topic '%s' does not fit this one, so its rows"
@@ -108,7 +110,13 @@ public final class ScriptCompiler implements SqlCompiler {
   }
 
   private static Insert replaceIdentity(Insert insert, String stagePrefix, StoredZone zone) {
-    return new Insert(stagePrefix, insert.textHash(), zone, insert.output(), insert.query());
+    return new Insert(
+        stagePrefix,
+        insert.textHash(),
+        zone,
+        insert.output(),
+        insert.query(),
+        insert.storedColumns());
   }
 
   private static Change describeChange(String topic, Change.Severity severity, String predicate) {

@@ -3,6 +3,7 @@ package dev.ebb.sql.compiler;
 import dev.ebb.sql.compiler.calcite.QueryPlanner;
 import dev.ebb.sql.compiler.logical.Logical;
 import dev.ebb.sql.compiler.logical.RelationBuilder;
+import dev.ebb.sql.compiler.script.Hashes;
 import dev.ebb.sql.compiler.script.ScriptException;
 import dev.ebb.sql.compiler.script.ScriptLimits;
 import dev.ebb.sql.compiler.script.ScriptParser;
@@ -141,8 +142,9 @@ final class ScriptPlanner {
     }
     InputTable table = definition.table();
     QueryPlanner.Query query = planner.planQuery(statement.query(), catalog);
+    var builder = new RelationBuilder();
     Relation relation =
-        RelationBuilder.buildRelation(
+        builder.buildRelation(
             new Logical.Project(query.operator(), assignColumns(statement, table, query)));
     checkRelation(relation, table, target);
     List<String> key = table.format() == TopicFormat.UPSERT_JSON ? table.primaryKey() : List.of();
@@ -157,7 +159,14 @@ final class ScriptPlanner {
     String textHash = Hashes.hashText(hashText(statement.tokens(), usedNames) + zone.getId());
     inserts.add(
         new PlannedInsert(
-            new Insert("", textHash, StoredZone.of(zone), output, relation), target.offset()));
+            new Insert(
+                "",
+                textHash,
+                StoredZone.of(zone),
+                output,
+                relation,
+                builder.describeStoredColumns()),
+            target.offset()));
   }
 
   /** Returns the value of each column of {@code table}, over the columns of {@code query}. */

@@ -2,6 +2,7 @@ package dev.ebb.sql.plan;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 
 /**
@@ -9,9 +10,19 @@ import java.util.Optional;
  *
  * @param stagePrefix starts the names of its stages, and so identifies their state
  * @param textHash covers the statement and the definitions that it uses
+ * @param storedColumns one element for each input of a join, a ranking or an append-only aggregate
  */
 public record Insert(
-    String stagePrefix, String textHash, StoredZone zone, OutputTable output, Relation query) {
+    String stagePrefix,
+    String textHash,
+    StoredZone zone,
+    OutputTable output,
+    Relation query,
+    List<StoredColumns> storedColumns) {
+  public Insert {
+    storedColumns = Objects.requireNonNullElse(storedColumns, List.of()); // Optional in the JSON.
+  }
+
   /**
    * Returns whether the query has at most one row for each primary key of the output at all times,
    * and emits that key's changes from one task.

@@ -10,6 +10,7 @@ import dev.ebb.sql.plan.InputTable;
 import dev.ebb.sql.plan.Relation;
 import dev.ebb.sql.plan.SortKey;
 import dev.ebb.sql.plan.SqlType;
+import dev.ebb.sql.plan.StoredColumns;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -29,14 +30,16 @@ public final class RelationBuilder {
   }
 
   /** The input of a stateful operator: the needed columns of a logical one, and then its keys. */
-  private static final class StoredInput {
+  private final class StoredInput {
     final Built built;
     final List<Expression> expressions = new ArrayList<>();
+    final List<Expression> logicalExpressions = new ArrayList<>();
     final Map<Integer, Integer> indexes = new HashMap<>();
 
     /** Keeps the order of {@code built}, which does not depend on that of a table's columns. */
     StoredInput(Logical input, BitSet needed, List<Expression> keys) {
       built = buildNode(input, addColumns(needed, keys));
+      selections.add(new Selection(input, logicalExpressions));
       List<Expression> references = input.listReferences();
       needed.stream()
           .boxed()
@@ -48,6 +51,7 @@ public final class RelationBuilder {
       Expression remapped = built.remapColumns(expression);
       if (!expressions.contains(remapped)) {
         expressions.add(remapped);
+        logicalExpressions.add(expression);
       }
       return expressions.indexOf(remapped);
     }
@@ -57,19 +61,29 @@ public final class RelationBuilder {
     }
   }
 
-  private RelationBuilder() {}
+  /** The values that an operator stores for each row of {@code input}. */
+  private record Selection(Logical input, List<Expression> stored) {}
+
+  private final List<Selection> selections = new ArrayList<>();
 
   /** Returns a relation with exactly the columns of {@code query}. */
-  public static Relation buildRelation(Logical query) {
+  public Relation buildRelation(Logical query) {
     return buildProjection(FilterPlacer.placeFilters(query), query.listReferences());
   }
 
-  private static Relation buildProjection(Logical input, List<Expression> expressions) {
+  /** Describes the operators that {@link #buildRelation} has built. */
+  public List<StoredColumns> describeStoredColumns() {
+    return selections.stream()
+        .map(each -> ColumnDefinitions.describeColumns(each.input, each.stored))
+        .toList();
+  }
+
+  private Relation buildProjection(Logical input, List<Expression> expressions) {
     Built built = buildNode(input, addColumns(new BitSet(), expressions));
     return createProjection(built.relation, expressions.stream().map(built::remapColumns).toList());
   }
 
-  private static Built buildNode(Logical node, BitSet needed) {
+  private Built buildNode(Logical node, BitSet needed) {
     return switch (node) {
       case Logical.Scan(InputTable table) -> buildScan(table, needed);
       case Logical.Project project -> buildProject(project, needed);
@@ -106,7 +120,7 @@ public final class RelationBuilder {
     return new Built(new Relation.Scan(table, selected.stream().map(all::get).toList()), indexes);
   }
 
-  private static Built buildProject(Logical.Project project, BitSet needed) {
+  private Built buildProject(Logical.Project project, BitSet needed) {
     List<Expression> expressions = selectElements(project.expressions(), needed);
     if (!expressions.stream().allMatch(Expression.Reference.class::isInstance)) {
       return new Built(buildProjection(project.input(), expressions), numberColumns(needed));
@@ -122,7 +136,7 @@ public final class RelationBuilder {
     return new Built(built.relation, indexes);
   }
 
-  private static Built buildUnnest(Logical.Unnest unnest, BitSet needed) {
+  private Built buildUnnest(Logical.Unnest unnest, BitSet needed) {
     int inputCount = unnest.input().listTypes().size();
     Built built =
         buildNode(unnest.input(), addColumns(needed.get(0, inputCount), List.of(unnest.array())));
@@ -135,7 +149,7 @@ public final class RelationBuilder {
         indexes);
   }
 
-  private static Built buildAggregate(Logical.Aggregate aggregate, BitSet needed) {
+  private Built buildAggregate(Logical.Aggregate aggregate, BitSet needed) {
     int keyCount = aggregate.keys().size();
     var kept = (BitSet) needed.clone();
     kept.set(0, keyCount);
@@ -146,15 +160,18 @@ public final class RelationBuilder {
         .map(Logical.Aggregate.Call::argument)
         .filter(Objects::nonNull)
         .forEach(columns::add);
-    return new Built(
+    var relation =
         new Relation.Aggregate(
             buildProjection(aggregate.input(), columns),
             keyCount,
-            calls.stream().map(Logical.Aggregate.Call::call).toList()),
-        numberColumns(kept));
+            calls.stream().map(Logical.Aggregate.Call::call).toList());
+    if (relation.isAppendOnly()) {
+      selections.add(new Selection(aggregate.input(), aggregate.keys()));
+    }
+    return new Built(relation, numberColumns(kept));
   }
 
-  private static Built buildJoin(Logical.Join join, BitSet needed) {
+  private Built buildJoin(Logical.Join join, BitSet needed) {
     int leftCount = join.left().listTypes().size();
     var equalities = new ArrayList<JoinEquality>();
     var others = new ArrayList<Expression>();
@@ -198,7 +215,7 @@ public final class RelationBuilder {
         indexes);
   }
 
-  private static Built buildRank(Logical.Rank rank, BitSet needed) {
+  private Built buildRank(Logical.Rank rank, BitSet needed) {
     if (rank.limit() == Logical.Rank.NO_LIMIT) {
       throw new ScriptException(
           rank.offset(),

@@ -1,13 +1,13 @@
-package dev.ebb.sql.compiler;
+package dev.ebb.sql.compiler.script;
 
 import dev.ebb.deploy.ContentStore;
 import java.nio.charset.StandardCharsets;
 
 /** Names texts by their content. */
-final class Hashes {
+public final class Hashes {
   private Hashes() {}
 
-  static String hashText(String text) {
+  public static String hashText(String text) {
     return ContentStore.computeHash(text.getBytes(StandardCharsets.UTF_8));
   }
 }
