@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.concurrent.FutureTask;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -62,11 +63,15 @@ class CausesIT {
 
   @Test
   void namesThePipelinesMethodInAProfile() throws Exception {
+    // Before the first record, the busiest worker need not be the one that will get it.
+    PartitionInfo partition = producer.partitionsFor("lines").getFirst();
+    String nodeOption = "--node=" + partition.leader().id();
     var profile =
-        new FutureTask<>(() -> ebb.runEbb("profile", "--duration=2s", ebb.getUrlOption()));
+        new FutureTask<>(
+            () -> ebb.runEbb("profile", nodeOption, "--duration=2s", ebb.getUrlOption()));
     Thread.ofPlatform().start(profile);
     while (!profile.isDone()) {
-      producer.send(new ProducerRecord<>("lines", "row 1")).get();
+      producer.send(new ProducerRecord<>("lines", partition.partition(), null, "row 1")).get();
     }
 
     assertThat(profile.get()).containsPattern("(?m)^ ?(100|9\\d)\\.\\d% .* Checks.parseSlowly$");
